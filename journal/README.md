@@ -10,6 +10,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Readers as of a number](readers-as-of-a-number.md)
 - [Slow nodes and broken links](slow-nodes.md). *Partly reversed: its view of peers was merged with the others in [peer-health](peer-health.md).*
 - [A thousand nodes, apart from their queries](control-plane.md)
+- [Many small nodes](small-nodes.md)
 
 ## Replication and recovery
 
@@ -21,33 +22,43 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Floods of writes](write-floods.md)
 - [Sustained writes](sustained-writes.md)
 - [Placing, moving and rebuilding copies](placement.md). *Partly reversed: the ring gave way to [replica-sets](replica-sets.md).*
-- [Sets of three nodes, and how many groups](replica-sets.md)
+- [Sets of three nodes, and how many groups](replica-sets.md). *Partly reversed: an index now [starts with few groups](compiled-ahead.md#small-bulks) and [splits](splitting-groups.md).*
 - [More replicas, as learners](learners.md)
-- [Splitting a group](splitting-groups.md). *A design only: not built.*
+- [Splitting a group](splitting-groups.md)
 - [Forming a cluster](forming-a-cluster.md)
 - [Deleting an index](deleting-an-index.md)
 - [Files that rot while a node runs](rotting-files.md)
 - [Stopping and starting with many shard copies](many-copies.md). *Partly reversed: checkpoints were then paced in [recovery-under-load](recovery-under-load.md).*
 - [Recovery under load](recovery-under-load.md)
 - [Tagged encodings](tagged-encodings.md)
+- [Rolling upgrades](rolling-upgrade.md)
 
 ## Shards
 
 - [Column scans](column-scans.md)
 - [Fields that are mapped late](late-fields.md)
+- [Taking in OpenSearch's indices](opensearch-indices.md)
 - [What a light join costs](join-cpu.md). *Partly reversed: its projections were replaced in [node-projection](node-projection.md).*
 - [Ten times the data, and shards of real size](real-size.md). *Partly reversed: its projections and dictionaries were replaced in [node-projection](node-projection.md).*
 - [One projection for all of a node's shards](node-projection.md)
+- [Fifty bytes a row](fifty-bytes.md)
+- [Keys in a useful order](key-order.md)
 
 ## Planning and joining
 
 - [The planner](planner.md). *Partly reversed: Calcite was removed in [modules-and-names](modules-and-names.md).*
-- [Which side drives, and what runs where](join-strategy.md)
-- [Key explosion](key-explosion.md)
+- [Which side drives, and what runs where](join-strategy.md). *Partly reversed: joins are now [ordered by cost](join-order.md).*
+- [The order of joins](join-order.md)
+- [Key explosion](key-explosion.md). *Partly reversed: stored keywords now travel [as numbers](keys-as-numbers.md).*
+- [Keys as numbers](keys-as-numbers.md)
 - [The first rows of a join](top-k.md)
 - [Joins that do not fit](big-joins.md). *Partly reversed: its queues were mostly replaced in [scheduler](scheduler.md).*
+- [Star joins, and semi and anti joins, at real size](star-joins.md)
 - [Exports of a large join](exports.md)
-- [Other schemas, other skews, other SQL](other-workloads.md)
+- [Other schemas, other skews, other SQL](other-workloads.md). *Its slow groupings and ranges were taken up in the next two.*
+- [Cliffs](cliffs.md)
+- [Many groups](many-groups.md)
+- [Workloads written without reading the engine](dashboard-workloads.md)
 - [Reuse across cuts](reuse-across-cuts.md). *Partly reversed: askers stopped waiting for builds in [views-in-the-background](views-in-the-background.md).*
 - [Views in the background](views-in-the-background.md)
 
@@ -59,28 +70,35 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [The tail](tail-latency.md). *Partly reversed: its pings were replaced in [peer-health](peer-health.md).*
 - [One view of a peer's health](peer-health.md)
 - [Light joins: the fixed cost, and what happens near saturation](light-joins.md). *Partly reversed: its pacer was replaced in [scheduler](scheduler.md).*
-- [One scheduler, and admission at the door](scheduler.md)
+- [One scheduler, and admission at the door](scheduler.md). *Partly reversed: a node's coldness is measured in [cold-nodes](cold-nodes.md).*
+- [Why crowded nodes fell behind](crowded-nodes.md)
 - [Batches bounded in bytes](bounded-batches.md). *Partly reversed: its budgets got a parent in [memory-pool](memory-pool.md).*
 - [One memory pool, and idle cursors](memory-pool.md)
 - [Pauses, memory and the cost of writes](pauses.md)
 - [Cold start](cold-start.md). *Partly reversed: the drill was deleted in [warming-up](warming-up.md).*
 - [Warming up](warming-up.md)
+- [Cold nodes on a full machine](cold-nodes.md)
+- [Code that was compiled too early, and the cost of a small bulk](compiled-ahead.md)
 
 ## Clients and operations
 
 - [Client connections: a thread each, on top of Netty](client-connections.md)
+- [Cursors, savepoints and cancelling](cursors-and-cancelling.md)
 - [The system catalog](catalog.md)
 - [Time zones](time-zones.md)
 - [The console](console.md)
 - [Backup, and loading files](backup.md)
 - [Security](security.md)
+- [Roles, their limits, the audit log and monitoring](roles.md)
 
 ## Testing, measuring, and the code itself
 
 - [A benchmark that checks its answers](benchmark.md)
+- [Loading and checking four billion orders](full-size.md)
 - [The baseline](baseline.md)
 - [Timings against the baseline and the peers](first-timings.md)
 - [Testing SQL against PostgreSQL](differential-testing.md)
+- [Arrays, windows, grouping sets and recursion](analytic-sql.md)
 - [The fault check](fault-check.md)
 - [Planting bugs without shipping them](planted-bugs.md)
 - [Attacking the protocols by reading them](protocol-review.md)

@@ -89,7 +89,7 @@ Six 2,000,000-key joins at once, timed to the last answer, with one client sendi
 
 All finished with the same rows, and no node had a full collection. The first figure of each cell is from a colder cluster.
 I had expected shares to win here too. Through six nodes they do not: the work was already spread, and they took a fifth
-more CPU. The light join was never queued, but it was not fast either, and on this machine I cannot say how much of that is
+more CPU. The light join was never queued, but it was not fast either, and on a shared machine I cannot say how much of that is
 ours. A p99 of 150 ms beside six big joins was not shown here; [later runs](key-explosion.md#on-quieter-machines) measured it.
 
 In a separate run the benchmark sent eight such joins within two seconds. The last took 4.2 s, and DuckDB agreed with all eight.

@@ -3,13 +3,20 @@
 An analyst should be able to try Cutline with nothing but a browser, on a network with no way out. Documents, index names and other
 people's SQL all end up on that page, so none of them can be trusted.
 
-## No library
+## Libraries, after all
 
-CodeMirror and a chart library would have meant npm in the build, or minified code in the repository. We did not try them. The editor is
-a transparent textarea over a coloured copy of its text, which leaves undo, selection and input methods to the browser. The price is
-completion that knows aliases but no scopes, and two kinds of chart.
+The first console had none: we believed that they would mean npm in the build, or minified code in the repository, and did not try. Its chart
+drew three series as one line, it opened empty, and 480 shards pushed the schema off a laptop's screen. The belief was wrong, since WebJars are Maven
+dependencies like any other. The editor is now CodeMirror and the chart uPlot.
 
-Every element is made by one function, whose strings become text nodes. The Content-Security-Policy allows only the node's own files, and
+It is CodeMirror 5. Version 6 is many modules that import one another by bare names, which needs a bundler or an inline import map, and the policy
+below forbids inline scripts; we did not try it. Neither library sets `innerHTML`, so the policy did not have to change. Completion is still ours,
+because it offers the columns of every index in the query without an alias before them.
+
+Screenshots found two things. The first example was chosen by names alone, and joined airports to makers on `country`, which gave no rows; it now
+tries a sample first. And three nodes of 502 shards were taller than the screen, so a long strip has smaller squares.
+
+Every element of ours is made by one function, whose strings become text nodes. The Content-Security-Policy allows only the node's own files, and
 requires Trusted Types while allowing no policy, so that in Chromium an `innerHTML` added later throws.
 
 ## The plan is read from EXPLAIN's text

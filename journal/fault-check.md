@@ -108,7 +108,7 @@ sound node take 1.3 to 3.9 s. The record does not say which joins had the cache 
 cache off (seed 98) the slowest took 0.5 to 1.5 s, and the two over 0.5 s were sent as the silence ended. [reuse-across-cuts.md](reuse-across-cuts.md) has the cause. After the fix (48f5ef8),
 three silences in one shorter run of seed 95 gave 587, 372 and 468 ms.
 
-**14. A lossy leader was replaced late** (promise 6, seed 512 on six machines: a cut of 5,512 ms; not fixed). One node lost 40% of what it sent. The metadata listed it as down after 4.3 s, and as up again
+**14. A lossy leader was replaced late** (promise 6, seed 512 on six machines: a cut of 5,512 ms; since fixed in 8923784). One node lost 40% of what it sent. The metadata listed it as down after 4.3 s, and as up again
 after 5.4 s, and its followers took its seven groups after 5.8 s. Our guess, from the logs and the code alone, is that it fell between two rules. An election needs a whole timeout of
 silence, and `Takeover` needs a leader that has been heard within four heartbeats. A connection that backs off is heard rarely, and in bursts. With seed 412 the same fault gave 2,989 ms, and none of that code had changed in between.
 
@@ -117,6 +117,31 @@ hardly moves, and the verdict turns on the capacity, which is measured for 6 s a
 
 **16. Cold nodes refused their usual load** (promise 6, seed 302: 97 queries, on six strained nodes with 8 cores between them; and seed 223, after outages). Queries now begin late until the backlog of a cold start or of an outage
 is gone (95317f8). Both seeds have passed twice since, but 223 had also passed once just before that.
+
+**17. They still do** (promise 6, seeds 601, 613 to 617, 700, 712, 713, 715 and 716; not fixed). Admission excuses a backlog only up to a bound, and these passed it. In the strained runs about 50 joins were queued before the first fault.
+We took seed 615 for a regression, since f5f98ea passed it on the same machine and recovered from the first `kill` in 36 s, not 67. But that `kill` alone, dealt three more times with keys as numbers off, on `auto` and at random, refused nothing. Its slowest join took
+6.0, 7.2 and 10.7 s, against 5.5 and 6.8 s on f5f98ea. So these runs are at the machine's limit, and dropping dictionaries at random adds to the load. Whether the code has also become slower when cold, we have not shown. With seed 712, on six machines,
+each node's warm-up ended at its limit of 20 s, after 350 to 660 queries. The same faults refused nothing in four earlier runs.
+
+**18. A split waits for the metadata's next leader** (promise 6, seeds 613 and 713: cuts of 5,590 and 5,477 ms; [fixed](splitting-groups.md#cuts-during-a-split)). With seed 613 that leader went deaf about 0.1 s after the seals. Its groups had new leaders after 1.2 s, but the metadata only after 2.3 s.
+The last split was proposed 0.4 s later, and cuts came back about 2.3 s after that. One node deleted the parents a second after the other, because its search for the new leader had come back to the silent one.
+
+**19. Splits age the cuts of a healthy cluster** (promise 4, seeds 614, 617 and 714; [fixed](splitting-groups.md#cuts-during-a-split)). That was by design, but the promise makes no exception. At full load (617), groups of 80 shards took 1.1 to 2.0 s from the seal until the split was proposed.
+The worst, a cut of 4.7 s, came while a node that had just returned was also losing its leads.
+
+**20. The flood of writes seemed to have lost capacity** (seeds 230 and 709: about 160 bulks/s, where earlier commits gave 295 to 450). It was the machines. Our guess had been a split during the measurement, but on three nodes an index starts with all the
+groups that `auto` allows, and no log shows one. We ran `write-flood` alone with seed 709 on two machines of 8 cores of the same type. The figures are the capacity, then the rate in the flood, in bulks a second, and the oldest cut.
+
+| nodes | first machine | second machine |
+| --- | --- | --- |
+| f5f98ea, which has the code of the earlier runs | 135, 163, 2.2 s | 172, 214, 1.8 s, under a profiler |
+| 48d38fe | 156, 173, 4.1 s; and 147, 204, 3.5 s under a profiler | 234, 232, 3.4 s |
+
+So the old code is no faster on the same machine, and the two profiles are alike. The capacity is measured in the first seconds of a new kind of load, while compilers take 15 to 30% of the CPU, which is why the flood is then served faster than it.
+
+**21. In a flood of writes, followers take the lead from a sound node** (no promise broken; [the rule has since been changed](cold-nodes.md#old-cuts), and not tried in such a flood). That happened in all three of those runs on 48d38fe and in neither on f5f98ea, and the oldest cut was 3.4 to 4.1 s against about 2. Our first guess was a new leader with
+a backlog to apply. But with a rule that kept such followers from standing, the takeovers went on in two runs of two (cuts of 2.8 and 2.7 s), so we dropped it. The log of the first showed that it is the pings that condemn the leader. The likely cause is two changes that meet: two stalls
+of 140 ms now count as lost packets (6084948), and the [floor under the young generation](crowded-nodes.md) makes collections longer. In the profiled runs 43 pauses were over 100 ms, against 1. They were on different machines, and we did not undo either change to make sure.
 
 ## What it missed
 
@@ -211,7 +236,12 @@ These are the changes from 7789aef to 00d821c. They were judged by reading, unle
 - The planted `no-failover` did no harm with seed 411, so there was nothing to catch. Scans now share their view of a peer's health with writes and cuts, which
   usually find a dead node first. With seeds 413 to 415 it failed one query each. It now also ignores that health, and with the same options
   seeds 411, 413 and 414 fail 76, 71 and 60.
-- `add-node` met a taken port again with seed 406, on a machine that hands out ports from 16,384. The later runs there have `--base-port`.
+- `add-node` met a taken port again with seed 406, on a machine that hands out ports from 16,384. The check now asks Linux for that range, and keeps out of it.
+- The client for external versions at first left a document after an unclear answer, as the probes do. So an outage made it forget all that it knew, and it passed nodes that had lost their logs (seed 622). It now sends
+  a write until the answer is clear, and on such nodes it finds 47 violations (seed 721).
+- `old-disk` and `stale-wiped-down` wait for a probe's write on every shard, which with `--probe-shards 36` takes minutes.
+- `write-past-seal` at first applied writes after the seal. They were lost, or stopped the split for good, or reached the children in the shards that those inherit, so it did not always break the promise that it was planted for. It now acknowledges
+  them and applies them nowhere. The check and its options are the same.
 - A fault that is aimed at any node may hit one that has not got its leaders back from the last. Such a fault shows a stall of
   20 to 50 ms, and proves little.
 - No key set came near the term cap, so batches, shares and spilling never met a fault. `--term-cap 3` with low thresholds

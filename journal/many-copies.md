@@ -38,5 +38,26 @@ moves the tail of queries under load, so it should be measured on quiet machines
 
 `Checkpoints` now gives each shard's commit a slot in 25 s of the round, and pauses only for what is left of the slot. A group starts at its own slot whether or not the one before has
 ended, up to eight at once, so on a fast disk the commits still come one by one, and on a slow one they overlap. The last checkpoint of a stopping node is the same round without
-pauses. A test shows that a commit which hangs does not put off the next group. **We did not time the restart again,** nor the tail of queries with and without this, and
-opening is still bound by the CPU.
+pauses. A test shows that a commit which hangs does not put off the next group. We did not time the tail of queries with and without this.
+
+## Later still: timed on real machines
+
+Three machines of 2 cores with 3 GB heaps; 12 indices of 50 shards, so 600 replicas a node; bulks as fast as they were taken, about 13,000 documents a second. Then all
+three lost power. The time is from their start until the last index answered `count(*)` and took a bulk. The rows were never fewer than those acknowledged.
+**Each is one run,** with no ahead-of-time cache.
+
+| | written before | first index | last index |
+| --- | --- | --- | --- |
+| c8af770 | 1.2 million, in 90 s | 16 s | 57 s |
+| with paced checkpoints | 1.2 million, in 87 s | 11 s | 45 s |
+| the same, later, one node under a profiler | 3.2 million | 13 s | 67 s |
+| with the three changes below | 1.3 million, in 107 s | 14 s | 30 s |
+
+We had blamed cold code, and the compiler did take 20 s of CPU. But the profile showed two more things.
+
+- **The JVM spent 20 of 45 s in handshakes with all its threads.** Closing a mapped file that threads may share needs one, at 9 ms each here. Two thirds of the 2,143 came from
+  the threads that open shards: a new Lucene writer opens each segment for its fields and closes it again, and we checksummed it once more for that. It now gets mappings of its own thread.
+  Most of the rest came from merges after flushes, which began a second after a shard had opened. The first flush by age now comes after 30 to 60 s.
+- **Half of the samples in those threads were at the first touch of a mapped file,** which we take to be a cold disk. So four replicas open at once, or one for each core, where it was half as many.
+
+We did not time the three apart. The time still grows with the number of segments and their size, since every file is checked before its shard serves.

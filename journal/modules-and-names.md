@@ -55,6 +55,7 @@ Older entries in this journal keep the words of their time. This table translate
 | divided join, share, stint; `share_rows` | partitioned join, task, chunk; `task_rows` |
 | `FanOut`, `Dispatcher`, `Part`, `Assignment` | `Exchange`, `ExchangeManager`, `Split`, `ReplicaSelector` |
 | `Peers`, `Pace`, `Usual`, `Trials`, `Turnstile` | `WorkerHealth`, `LatencyTracker`, `Ewma`, `ShadowTraffic`, `SerialExecutor` |
+| a later `Pace`, of the whole cluster; `QUICK`, `SPARING` | `Timings`; `DEFAULT`, `SMALL_NODES` |
 | `Kept`, `Keepers` | `FragmentCache`, `FragmentHolders` |
 | wind down, frugal, barren | drain, low memory, empty |
 | reuse, `Answer`, `Feed`, `Stretch`, `Leaders`; `reuse_memory` | incremental view, `MaterializedView`, `Changefeed`, `Delta`, `TopNView`; `view_memory` |

@@ -268,6 +268,100 @@ node's own page on the caller's thread, and since the scheduler came only a task
 racing on a projection, or with more than 2^31 bytes. Group commit (4b5f34f), and the Raft and planner parts of learners (96f65a3), had a short reading by
 another who did not write them, who found nothing.
 
+## Splits, keys as numbers, and external versions
+
+**Found and fixed: `accept-data-loss` emptied groups that had lost nothing.** It counted only replicas that were open, and replaced a group that had none by an empty one.
+Just after a split, the metadata names children that no node has opened yet. Run at that moment, on a healthy cluster, it dropped all 200 documents of the test. So it did just after a
+restart, which was older than splitting, and is when an operator is likeliest to run it. It now waits while a node that answers is behind in the metadata, or has intact files of the group or
+of its parent and has not failed to open them. Both stories are in `SplitTest`. They race with the opening, and each failed on its first run without the fix.
+
+**Found by reading, before aliases were released.** A bulk that named one index both directly and by an alias sent the two parts side by side, so writes to one id could change places. They are now one part.
+And a paused node can go by an alias's old index until its lease ends. That was first only documented, and then mended: a change of aliases now waits, as a deletion does, until every node has it or has lost its lease.
+`LeaseSimulationTest` fails if it waits only for the nodes that respond. A second reader of that change (b6dffd1) tried a deposed leader, leases from the last term, a restart and polls out of order, and found no defect.
+
+| attack | why it fails |
+| --- | --- |
+| A child is trusted at once on a node where it has voted before | The shards leave the parent when they are inherited, so they can be inherited only once. A child that began empty is noted as passed over |
+| The parent closes, or is deleted, while a child takes its shards | Children hold a lock that the parent needs to close. It is deleted only when no child here may still inherit |
+| The parent's late checkpoint or snapshot touches shards that a child now writes | A shard may always be ahead of its checkpoint, and an overtaken checkpoint is not recorded. The snapshot's paths no longer exist |
+| A sealed leader vouches for an instant after a child's write, or a `GET` reveals one | It vouches only for instants before it applied the seal, and looks for the seal again after each read |
+| A resent write is applied again by a child or a grandchild | Outcomes are inherited with the index from which they are complete. Parts keep their shards in rising order, so results line up |
+| Nodes are killed between two renames | **Run:** 13 splits of 24 shards under writes, with `kill -9` of one to three nodes within 100 ms of the first child beginning to inherit. In 7 a killed node had shards in an unfinished child, and in 6 a disk was also wiped. No acknowledged write was lost or applied twice |
+| A number is read by the wrong dictionary after a restart, replacement, hedge or relay | Every run of numbers carries its dictionary's random name, and a code never changes its text. A list that cannot be translated whole is sent again as text |
+| A key's sum is above its bound | An aggregation gives each group once, even after it spills. Negative parts count as 0, and a NULL that sorts first as infinite. Sums of doubles never take this path |
+| Sums pass 2^63, or differ by less than a double can tell | **Run:** `TopGroupsTest.sumsBeyondABigint…` (new), which fails if the bound ignores a sum's wraps |
+| Versioned writes and deletes race, each bringing dynamic fields, while a split is killed | **Run:** 8 more such splits, of 600 ids each, with 59,000 acknowledged writes in all. Every id ended at its highest version, with that write's field, and no write was refused that should have won |
+| Replicas disagree on a tombstone once `gc_deletes` changes | The setting travels in the log, and the time through which tombstones have expired is in each commit, and never falls |
+
+A scan of 5,000 rows once reported 55 bytes shipped. That was no stale answer. Pages that stay on their node count as nothing, so only the request is counted. Of 60 such scans on three nodes, 28 reported
+59 or 60 bytes, and all 60 had every row.
+
+**What remains.**
+
+- A replica that missed the seal deletes the parent at once. If the two that had it then lose their disks before it is filled again, `accept-data-loss` has nothing to go on with, where before a split it would have had that lagging replica.
+- `accept-metadata-loss` that forgets a split deletes the children's files.
+- The renames rest on a file system that moves a folder atomically across a power cut. If a shard were found in both places or in neither, that node would start the child empty. No real power cut was tried.
+- `accept-data-loss` can still miss a replica in the instant between a restarted node's first metadata and its look at its folders.
+- Groups that the bounds rule out are never computed, so an error in one of them, such as an overflow, is not raised.
+- External versions and dynamic fields are not in the fault check. They have met only the eight splits above.
+
+**Changed tests.** The day's changes to tests of faults were read by someone who did not make them, and two were weaker. `RandomPlansTest` had stopped losing replies in both cases with numbers forced on, after a failure that was not recorded. The loss is back, and four seeds pass with it. And `split+FAULT` first struck within 0.4 s of the seal, and now within 1 s. That reaches the later steps, but each run is less likely to hit the early ones, where it had failed. It stays so, since the wider timing has a failing seed of its own.
+
+The model of Raft now feeds learners only once its leader has committed an entry, which is what
+`RatisRun.feed` does. Two kinds of statement in the analytic memory fuzzer were rewritten soon after it was added. The earlier forms were run again, 160 statements, and ended no node. One got 0A000, which the fuzzer does not accept.
+
+## External versions, dynamic fields, arrays and aliases
+
+[That change](opensearch-indices.md) was read by someone who did not write it, and attacked with throwaway scripts on running clusters. Nothing lost a write or
+gave a wrong answer. The one defect was that the general help did not list `import`.
+
+| attack | what happened |
+| --- | --- |
+| A newer build replays an older one's log differently | f5f98ea took 356 odd documents into each of two indices, one mapped before and one after, then updates and deletes, and was killed with all of it only in its log. The new build gave the same rows, sequence numbers and sources |
+| Replicas forget a tombstone at different times | `ShardPropertyTest` passed 40 new seeds with versions. Of its 12 usual seeds, 8 fail if the time of expiry may fall, and 7 if a commit's is not read back |
+| A value stops the replicas that apply it, or differs when its field is mapped late | 920 documents of huge exponents, broken addresses, extreme dates and deep nesting: each got 201 or 400, and those accepted had the same values either way |
+| Writers on three nodes race to give one name different types | Each document was saved or refused with 400, and the counts agreed |
+| An array is filtered, sorted, grouped or joined wrongly | 157 queries gave the same rows as over `VALUES`, with `= ANY` hidden from the planner there. They ran on three nodes, and on one with projections and numbered keys forced |
+| A delete that finds nothing, and takes a number, upsets a view or a projection | Under such deletes, queries of arrays, coerced and late fields were patched 114 times. Every third round was compared with a full run, and agreed |
+| A kept plan or view outlives its alias | The first query after the swap read the new index |
+| A backup loses an option, or its restore refuses a document | Six such indices came back with equal rows and mappings |
+
+**Risks that remain.**
+
+- None of these runs had a fault or a split in it, but for the one kill. `import` and `_mget`'s use of memory were only read.
+- A write that had already been routed by an alias when the alias moved still goes to the old index.
+- A date format that names zones by region takes their rules from the node's JDK. Replicas on JDKs with different rules could give one source different values.
+- Every new field has an option, so its column now carries its whole field, in each scan's request and each lookup of a cached column. What that costs was not measured here.
+
+## Cuts during a split, star joins, range joins and join order
+
+The work from 48d38fed to f8ac165d was attacked for half an hour by someone who had written none of it. Nothing was found.
+
+**[Cuts during a split](splitting-groups.md#cuts-during-a-split).** These attacks failed. They are arguments.
+
+- *A child that missed the seal vouches for its empty shards.* It is recovering, so it has no term to ask with. It is trusted only in a leader's term, which is later than the seal's.
+- *A voter forgets that it elected the child's leader.* After a restart or a promise it gives no term. Only a process that has the parent open answers for an unopened child, and it stops before the gate can trust the replica.
+- *A sealed parent is paused while its children take writes.* The metadata is read after the numbers and after `late`, with a quorum. So its numbers cannot pass for lost writes either.
+- *A thread with an old term resets a new leader's limit.* That only moves the limit later, and its own term check fails.
+- *The hold.* It now grows on any wide bracket, but no answer depends on its length. Not waiting for a new index changes which indices a cut lists, and none of its numbers.
+
+A leader that vouches for every instant before its election fails `TimelineTest`, and 1,893 of 2,000 seeds of `CutSimulationTest`. On d167924e the fault check broke no promise with seed 974170137, without timing, under
+`split+` `pause`, `old-disk`, `empty-disk` and `kill`, `seal+partition` and `seal+pause@metadata-leader`. No simulation has the assembler and a split together, and none has an accepted loss during a split.
+
+**The fault tests that changed** are as strict as before.
+
+- `SplitSimulationTest` keeps every check and planted bug. Its version from 48d38fed also passes against the new code, on all 400 seeds.
+- `write-past-seal` was caught again. It now invents its acknowledgements, so it is a cruder bug than it was. It shows that the check writes during a seal, and no more.
+- `NoCollapseTest` keeps its loads, seeds and limits. Its fresh nodes stop compiling after ten seconds, and real ones go on for longer, so the flood now also meets nodes that compile throughout. Both cases fail without the bound on the backlog.
+- The changes to `SimNode`, `SimulatedScans`, `CutWorld` and the fault check only add to them.
+
+**Answers.** About 3,100 random queries gave PostgreSQL's answers on three nodes, over tables of up to 300,000 rows, so that the thresholds were the real ones. They had stars of all kinds of join, semi and anti joins on hot keys,
+range and OR joins, deep offsets and many groups, with NULLs, repeated keys, the least and greatest integers, negative zero and an empty table. Half were read at an old cut while rows were replaced and deleted, and twice a node was killed.
+Some runs forced projections, keys as numbers, relays and spills. Eight more differed through the comparison's own fault: five by [the rule on time zones](../docs/sql.md#time-zones), and three were asked while the two databases were being changed, and agreed afterwards.
+An earlier run was thrown away, as PostgreSQL's column had the wrong type. Of 70 queries written by hand, one was refused for an infinite time, and in one a join's order avoided a division by zero that PostgreSQL met.
+
+**Roles** were only read, and no way round a right was seen. A query that has once run to its end can become a view, whose upkeep is not under the role's `query_memory`. Preparing a statement does not count as a concurrent query.
+
 ## The known traps, and their tests
 
 | trap | test |

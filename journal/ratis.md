@@ -48,6 +48,12 @@ Ratis's shutdown can spin if the state machine throws during it, and after a fai
 of the batch waiting. So the machine's errors never reach Ratis, and we do not wait on an append once the copy has failed.
 It also spins if a read of the log fails, and waits too little for its writer, so [we end both threads ourselves](bug-new-disk-error-wedges-replica.md).
 
+Ratis also closes itself when a voter on its way out is due to stand, and our next upkeep starts it again. A request for a report
+that came in between found the log closed, and that failed the whole replica. A node would reopen it, but `HalfChangedTest` has nothing that does,
+so there the group, which needed that voter for its recovery election, stayed without a leader. We first suspected the day's change to
+recovery elections; the build from before it fails in the same way. Now such a request is only refused. With 12 to 16 runs at once on four busy cores,
+that older build failed 10 of 48, and the mended one none of 120.
+
 ## Snapshots
 The leader pushes pieces of 1 MB, each with a CRC-32C, on the bulk lane. One throttle for each node covers both directions,
 since a wiped node is fed by several. The machine takes the files first and the old log is deleted afterwards, so a crash

@@ -7,7 +7,7 @@ got a group for each node, however small it was, so a join made 57 calls and a b
 
 ## What was built
 
-**`number_of_groups`** is chosen when an index is made. Groups [cannot split yet](splitting-groups.md), so the choice stays.
+**`number_of_groups`** is chosen when an index is made. Groups could not split then, so the choice stayed. [Now they can](splitting-groups.md), and in a large cluster the rule below gives the number that an index may grow to.
 
 **Sets.** The ring of nodes, in which zones take turns, is cut into sets of three neighbours, the same for every index. A group lies on one set. So a set's
 nodes hold the same shards, a query may ask whichever of them is quickest without needing more calls, and a node replicates with two peers. Within a set the lead goes

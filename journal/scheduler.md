@@ -35,7 +35,7 @@ Raft, cuts and writes are not on the scheduler. They keep their share because qu
 Each reply says how long the oldest light task and the oldest heavy task on that worker have waited for a core. The window narrows while the worst node but one is above
 7 ms (2 for heavy work), and widens while it is below. It moves with time and not with answers, so queries that are stuck on a lost shard widen it, where they would fill a fixed one.
 
-Memory still has a queue behind the door ([`BigQueries`](../exec/src/main/java/io/cutline/exec/admission/BigQueries.java), with the rules of [big joins](big-joins.md)). Cores are no
+Memory still has a queue behind the door (at first a class of its own, and now [two more lanes](../exec/src/main/java/io/cutline/exec/admission/Permit.java), with the rules of [big joins](big-joins.md)). Cores are no
 measure of memory, and nobody knows what a query needs until it runs. While anything waits there, the door's window for long queries narrows.
 
 ### In order of arrival, or newest first
@@ -122,9 +122,9 @@ that of a generator with 6,000 threads. By the nodes' own clocks the mean was 8 
 
 ## On the reference set-up
 
-[Three alternating runs](../docs/performance.md#up-to-capacity-and-beyond) of the whole new execution model against c8af770 were less kind than the single ones above. The wait is bounded, as meant. But the rise in rate was not there:
+[Three alternating runs](../results/execution-model-earlier.txt) of the whole new execution model against c8af770 were less kind than the single ones above. The wait is bounded, as meant. But the rise in rate was not there:
 offered 4,000 a second, the old code answered 1,677 and 1,836, and the new 1,481 to 2,038. At 2,000 the old code answered more. We had hoped that fewer threads would raise the capacity, and they did not.
-One run of 4c1e320, before the windows were narrowed for heavy floods and before the node-wide projection, answered 2,070 of 2,000 offered and 2,133 of 2,500. Those two changes are the first places to look.
+One run of 4c1e320, before the windows were narrowed for heavy floods and before the node-wide projection, answered 2,070 of 2,000 offered and 2,133 of 2,500. Those two changes are the first places to look. ([Much of it was the collector](crowded-nodes.md), and not the windows.)
 
 ## Not done
 

@@ -31,7 +31,7 @@ Only the last was built. The others were set aside by reading the code.
 
 ## The rule
 
-A node pings the peers that it works with (`PeerHealth`). A peer **lags** if six of the last eight pings took 80 ms more than four times what another
+A node pings the peers that it works with (`PeerHealth`). A peer **lags** if six of the last eight pings, or two separate stalls, took 80 ms more than four times what another
 peer's did. A ping that is still out counts with its age, so delay, loss, stutter and silence look alike. The other peer is asked for its own figure.
 
 - **It reaches the laggard promptly.** The link is at fault, and calls for cuts, writes and metadata go through that peer (`Detours`). A clock
@@ -55,6 +55,27 @@ At 2,000 writes a second the check passed all the same. At 8,000, with 3 Mbit/s,
 Moving all pings to the write lane would let a heavy ingest set off detours, each of which fails the calls under way. So the copies of a group
 send a second ping on that lane, and it counts only toward a takeover: the leader's appends must queue for 500 ms toward a majority of followers that reach each other promptly. A load that
 would fill any leader's link could pass the lead round for ever, so each copy acts on this once in 30 s at most. With the same seed, writes then stalled for 2.8 and 3.6 s, and the oldest cut was 3.5 s.
+
+## A second wrong guess: lost packets
+
+The rule took it that loss looks like delay. The fault check's relays make it look so, since they hold back every write to a socket by itself. But on real machines at full load,
+40% loss once aged a cut to 5.5 s, and the node kept its leads for 5.8.
+
+`harness/scripts/packet-loss.py` has the kernel drop the packets, between network namespaces, and it broke the promise in 3 of 12 tries. The pings' times
+showed why. TCP stalls for 200 ms or a multiple of it, and is prompt in between: `0 0 217 15 25 216 15 1`. Only about half of the pings are slow, so six of eight at both followers at once came by luck. Cuts
+need several such calls in a row, and stop at once.
+
+| rule | tries | oldest cut: median, worst | over 5 s |
+| --- | --- | --- | --- |
+| six of the last eight pings | 12 | 4.4 s, 6.6 s | 3 |
+| or two separate stalls of 140 ms among the last sixteen | 20 | 2.4 s, 4.5 s | 0 |
+| **and only one follower need be that sure, if the other has seen one pause of a third of a second** | 36 | 2.0 s, 3.0 s | 0 |
+
+These ran on three nodes that shared three cores of a busy machine, mostly with the assembler as the victim. In the second row's worst case, one follower saw
+a single stall in four seconds while the other was all but cut off, which led to the third.
+
+Asking for fewer slow pings, such as three of eight, was set aside: one pause of half a second would then cost a node its leads, as if the election timeout had been halved. Pings that are sent during a stall
+count as part of it for that reason. The pings that queue behind appends keep the old rule, since a flood of writes stalls them over and over on a sound link.
 
 ## How we know
 

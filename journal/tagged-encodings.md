@@ -63,5 +63,5 @@ A node of c8af770 still says only that the seed does not answer: the reason is i
 - The schema does not see inside hand-written codecs. Golden bytes pin those of vectors and the handshake, but not those of cursors, packed values and
   Bloom filters, which never reach a disk.
 - It checks shapes, not meanings. An operator that keeps its tag and changes its result needs a new tag, and only a reviewer can see that.
-- A log entry with a tag that a copy does not know cannot be applied there. Nothing yet keeps a new feature off until every node has it, so rolling
-  upgrades are not promised.
+- A log entry with a tag that a copy does not know cannot be applied there. [Wire levels](rolling-upgrade.md) came later, and keep a new feature off until
+  every node has it.

@@ -11,6 +11,8 @@ In one rolling restart, repeated queries to sound nodes had also taken 4 to 27 s
 `stopping`, and two ended within 0.1 s of its `stopped`. A node closes its engine first, and then checkpoints for up to 15 s, still answering pings. Our reading is that a patch which was in hand never ended, and
 its asker waited for as long as the owner seemed alive. The owner's limit below runs on a thread that stops last. We did not see anything as long as 27 s.
 
+*The wait for a patch has since been cut to [a fifth](#a-fifth-and-no-view-for-a-light-query).*
+
 ## What was built
 
 - **The owner declines first, and builds afterwards**, at the scheduler's lowest priority, two views at a time. Nothing is queued: a query that finds both places taken is asked again soon anyway.
@@ -46,6 +48,26 @@ The 182 is an ordinary run beside the build, and misses the target. We did not f
 
 With the cache off and fresh parameters, the same cluster had a p50 of 10 to 12 and a p99 of 37 to 61. Just after a first load, though, p99 with the cache on was 70 to 74, against 37 to 51. So
 the target looks kept at the median and not always at p99. The same dashboards were not run with the cache off.
+
+## A fifth, and no view for a light query
+
+The rule above missed its aim by design, so we ran the same 100 dashboards with the cache on and off, which had not been done. **On `standard` the cache, which is on by default, made p99 worse
+every time.** A light query takes 6 ms there, and so does a patch, with its own round trips to every shard. The view won nothing, and cost CPU. We think that its boxed rows also lengthened the collector's pauses, but did not look.
+
+Three machines of 8 cores, each with three nodes, one replica and the client, at 150 joins and 10,000 writes a second. Each column is one machine, with its own seed. They are noisy: the cache-off rows should be alike. [Raw lines](../results/cache-on-and-off.txt).
+
+| p99, ms | cache on | cache off, before or after it on that machine |
+| --- | --- | --- |
+| *whole*: wait as long as a run takes | 167, 47, 80 | 31, 36, 19 |
+| *fifth*: wait a fifth of that and 2 ms | 53, 63, 235 | the same runs |
+| *light*: and no view of a query under 30 ms, unless nothing was written since its last run | 49, 58, 49 | 22, 48, 29 |
+| ***quiet*: unless nothing was written for a second** | 31, 51, 55 | 21, 30, 92 |
+
+Waiting less did not help by itself, which was our wrong guess. In *light*, two repeats that happened to read the same cut made busy indices look quiet, and a view was built for nothing. The medians of the last
+row are 8.6, 8.4 and 7.3 ms against 6.1, 7.7 and 7.3, where *whole* had 7.6, 10.0 and 8.3 against 6.2, 10.7 and 4.3. These runs cannot show that p99 is within a fifth; [the reference set-up](../docs/performance.md) has the last word.
+
+**The price is paid on middling queries.** On `large`, where a run now takes about 15 ms, *whole* had a median of 5.9 ms and a p99 of 30 in 1.35 cores. *Light* had 13.5 and 49 in 2.15, and the cache off 14.2 and 56 in 2.63 (one run each, on
+different machines, two nodes, 60 joins and 5,000 writes a second). So the promise never to cost much gives up a gain of two times there. We kept it because the cache is on by default, and because at the real size a run takes hundreds of milliseconds.
 
 ## What is left
 

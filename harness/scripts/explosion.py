@@ -20,6 +20,12 @@ AGGREGATE = f"SELECT s.category, count(*), sum(o.amount_cents) {JOIN}{GERMAN} GR
 VARIANTS = {
     "by a column of the orders": f"SELECT o.status, count(*), avg(s.employees) {JOIN}{GERMAN} GROUP BY 1",
     "anti join": f"SELECT count(*) FROM suppliers s WHERE {GERMAN} AND NOT EXISTS (SELECT 1 FROM orders o WHERE o.domain = s.domain)",
+    "semi join": f"SELECT count(*) FROM suppliers s WHERE {GERMAN} AND EXISTS (SELECT 1 FROM orders o WHERE o.domain = s.domain)",
+    "IN": f"SELECT count(*), sum(o.amount_cents) FROM orders o WHERE o.domain IN (SELECT s.domain FROM suppliers s WHERE {GERMAN})",
+    "all the suppliers kept": f"SELECT s.category, count(*), count(o.amount_cents), sum(o.amount_cents) FROM suppliers s LEFT JOIN orders o ON o.domain = s.domain WHERE {GERMAN} GROUP BY 1",
+    "all the orders kept": f"SELECT s.category, count(*), sum(o.amount_cents) FROM orders o LEFT JOIN suppliers s ON o.domain = s.domain AND {GERMAN} GROUP BY 1",
+    "top 20 by a sum": f"SELECT s.domain, sum(o.amount_cents) {JOIN}{GERMAN} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20",
+    "distinct keys": f"SELECT count(DISTINCT s.domain) {JOIN}{GERMAN}",
     "9 million matches": f"SELECT s.category, count(*), sum(o.amount_cents) {JOIN}{BUSY} GROUP BY 1",
 }
 LIGHT = "buyer=100,search=50"
@@ -103,7 +109,7 @@ try:
     nodes = json.loads(pathlib.Path(FOLDER, "cluster.json").read_text())["nodes"]
     bench("--profile", "explosion", "--replicas", "0", "--seed", "1", "--load-only")
     print("Times in ms. A query of the benchmark has its count, then p50/p99/max.")
-    beside(14, LIGHT, 0, cold_and_variants)
+    beside(24, LIGHT, 0, cold_and_variants)
     print("mix:", traffic(LIGHT + ",aggregate=3", 50, 6, 20))
     print("beside them:", beside(16, LIGHT, 50, six_at_once))
     beside(18, LIGHT, 0, exports)

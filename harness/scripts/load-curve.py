@@ -35,13 +35,14 @@ def step(folder, number, rate):
     whole = [timed["joins_per_second"], timed["writes_per_second"], timed["bulks"]["p99"], timed["cut_age"]["p99"], cost["peak_rss_mb"]]
     answered = timed["shedding"]["answered"]
     tenths = [answered["p50"], answered["p99"], answered["p999"], cost["cores"]]
+    leads_lost = re.search(r"Leads that running nodes have lost: (\d+)", text)  # Older nodes do not count them.
     print(rate, *(f"{float(figure):.1f}" for figure in tenths), *(f"{float(figure):.0f}" for figure in whole),
-          timed["failed_joins"], re.search(r"checked=(\S+)", text)[1], sep=",", flush=True)
+          timed["failed_joins"], re.search(r"checked=(\S+)", text)[1], leads_lost[1] if leads_lost else "", sep=",", flush=True)
     if number == 0:
         print("#", *(f"{name.lower()} {float(times['p50']):.1f}/{float(times['p99']):.0f}" for name, times in timed["by_query"].items()))
 
 
-print("offered,p50,p99,p999,cores,joins,writes,bulk_p99,cut_age_p99,rss_mb,failed,checked")
+print("offered,p50,p99,p999,cores,joins,writes,bulk_p99,cut_age_p99,rss_mb,failed,checked,leads_lost")
 with tempfile.TemporaryDirectory() as scratch:
     run(NODE_CORES, NODES, "cluster", "start", "--nodes", 6, "--dir", scratch)
     try:

@@ -21,9 +21,9 @@ SELECT u.country, count(*), sum(e.millis) FROM events e JOIN users u USING (user
 -- star, no filter
 SELECT u.plan, d.os, count(*) FROM events e JOIN users u USING (user_id) JOIN devices d USING (device_id) GROUP BY 1, 2;
 -- by day
-SELECT date_trunc('day', at), count(*), avg(millis) FROM events GROUP BY 1;
+SELECT date_trunc('day', "at"), count(*), avg(millis) FROM events GROUP BY 1;
 -- by month, with CASE
-SELECT extract(month FROM at), sum(CASE WHEN kind = 'purchase' THEN value ELSE 0 END), count(*) FILTER (WHERE millis > 1000) FROM events GROUP BY 1;
+SELECT extract(month FROM "at"), sum(CASE WHEN kind = 'purchase' THEN value ELSE 0 END), count(*) FILTER (WHERE millis > 1000) FROM events GROUP BY 1;
 -- distinct users
 SELECT kind, count(DISTINCT user_id) FROM events GROUP BY 1;
 -- distinct beside count
@@ -42,9 +42,9 @@ SELECT count(*) FROM users WHERE user_id IN (SELECT user_id FROM events WHERE ki
 -- NOT IN
 SELECT count(*) FROM users WHERE country = 'c55' AND user_id NOT IN (SELECT user_id FROM events WHERE kind = 'purchase');
 -- EXISTS under OR
-SELECT count(*) FROM users u WHERE country = 'c55' AND (plan = 'corp' OR EXISTS (SELECT FROM devices d WHERE d.user_id = u.user_id AND rooted));
+SELECT count(*) FROM users u WHERE country = 'c55' AND (plan = 'corp' OR EXISTS (SELECT 1 FROM devices d WHERE d.user_id = u.user_id AND rooted));
 -- the newest day
-SELECT kind, count(*) FROM events WHERE at > (SELECT max(at) FROM events) - interval '1 day' GROUP BY 1;
+SELECT kind, count(*) FROM events WHERE "at" > (SELECT max("at") FROM events) - interval '1 day' GROUP BY 1;
 -- count for each of a page
 SELECT email, (SELECT count(*) FROM events e WHERE e.user_id = u.user_id) FROM users u WHERE country = 'c3' ORDER BY email LIMIT 20;
 -- left join, newest
@@ -65,10 +65,10 @@ SELECT e.event_id FROM events e LEFT JOIN apps a ON a.app_id = e.app_id + 1 WHER
 SELECT p.name, count(*) FROM events e JOIN (VALUES ('spring sale', timestamp '2024-04-01', timestamp '2024-04-03'),
 ('summer sale', '2024-07-01', '2024-07-02')) p (name, opens, closes) ON e.at BETWEEN p.opens AND p.closes GROUP BY 1;
 -- a day, by a cast
-SELECT kind, count(*) FROM events WHERE at::date = '2024-03-05' GROUP BY 1;
+SELECT kind, count(*) FROM events WHERE "at"::date = '2024-03-05' GROUP BY 1;
 -- the last event of each
-SELECT DISTINCT ON (app_id) app_id, event_id FROM events WHERE kind = 'click' ORDER BY app_id, at DESC;
+SELECT DISTINCT ON (app_id) app_id, event_id FROM events WHERE kind = 'click' ORDER BY app_id, "at" DESC;
 -- first and last
-SELECT min(at), max(at), count(*) FROM events;
+SELECT min("at"), max("at"), count(*) FROM events;
 -- any ten
-SELECT count(*) FROM (SELECT FROM events e JOIN users u USING (user_id) LIMIT 10) ten;
+SELECT count(*) FROM (SELECT 1 FROM events e JOIN users u USING (user_id) LIMIT 10) ten;

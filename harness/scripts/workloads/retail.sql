@@ -46,12 +46,12 @@ OR (p_key = l_part AND p_brand = 'brand3' AND l_quantity BETWEEN 20 AND 30 AND p
 -- the only late supplier
 SELECT s_name, count(*) FROM supplier, line a, sale, nation
 WHERE s_key = a.l_supplier AND o_key = a.l_sale AND o_priority = 'priority1' AND a.l_flag = 'flag0' AND s_nation = n_key AND n_name = 'nation20'
-AND EXISTS (SELECT FROM line b WHERE b.l_sale = a.l_sale AND b.l_supplier <> a.l_supplier)
-AND NOT EXISTS (SELECT FROM line c WHERE c.l_sale = a.l_sale AND c.l_supplier <> a.l_supplier AND c.l_flag = 'flag0')
+AND EXISTS (SELECT 1 FROM line b WHERE b.l_sale = a.l_sale AND b.l_supplier <> a.l_supplier)
+AND NOT EXISTS (SELECT 1 FROM line c WHERE c.l_sale = a.l_sale AND c.l_supplier <> a.l_supplier AND c.l_flag = 'flag0')
 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 100;
 -- rich and idle
 SELECT c_nation, count(*) FROM customer WHERE c_balance > (SELECT avg(c_balance) FROM customer)
-AND NOT EXISTS (SELECT FROM sale WHERE o_customer = c_key) GROUP BY 1;
+AND NOT EXISTS (SELECT 1 FROM sale WHERE o_customer = c_key) GROUP BY 1;
 -- one customer's lines
 SELECT o_key, p_name, s_name, l_quantity FROM line JOIN part ON p_key = l_part JOIN supplier ON s_key = l_supplier
 JOIN sale ON o_key = l_sale JOIN customer ON c_key = o_customer WHERE c_name = 'customer4242';
@@ -62,4 +62,4 @@ WHERE c_nation = s_nation AND c_key = o_customer AND l_sale = o_key AND l_suppli
 SELECT o_priority, l_mode, count(*), sum(l_price) FROM sale JOIN line ON l_sale = o_key GROUP BY 1, 2;
 -- sales with a late line
 SELECT o_priority, count(*) FROM sale WHERE o_date < '1994-01-01'
-AND EXISTS (SELECT FROM line WHERE l_sale = o_key AND l_shipped > o_date + interval '110 days') GROUP BY 1;
+AND EXISTS (SELECT 1 FROM line WHERE l_sale = o_key AND l_shipped > o_date + interval '110 days') GROUP BY 1;

@@ -7,8 +7,10 @@ const [executablePath, address, victim] = process.argv.slice(2);
 const HOSTILE = '<img src=x onerror="alert(1)">';
 const ENDLESS = 'SELECT sum(a.n % (b.n + c.n + d.n + 1)) FROM parts a, parts b, parts c, parts d';
 
+const LAPTOP = { width: 1280, height: 720 };
+
 const browser = await chromium.launch({ executablePath, args: ['--disable-gpu'] });
-const page = await browser.newPage();
+const page = await browser.newPage({ viewport: LAPTOP });
 page.setDefaultTimeout(60_000);
 const faults = [];
 page.on('pageerror', error => faults.push(error.message));
@@ -21,8 +23,19 @@ const untilCount = (selector, count) =>
   page.waitForFunction(wanted => document.querySelectorAll(wanted.selector).length === wanted.count, { selector, count });
 
 async function run(sql, button = '#run') {
-  await page.fill('#sql', sql);
+  await page.click('.CodeMirror');
+  await page.keyboard.press('ControlOrMeta+A');
+  await page.keyboard.insertText(sql);
+  await page.waitForFunction(wanted => document.querySelector('.CodeMirror').CodeMirror.getValue() === wanted, sql);
+  await page.keyboard.press('Escape');
   await page.click(button);
+}
+
+const editorText = () => page.evaluate(() => document.querySelector('.CodeMirror').CodeMirror.getValue());
+
+async function isOnScreen(selector) {
+  const { y, height } = await page.locator(selector).last().boundingBox();
+  assert.ok(y >= 0 && y + height <= LAPTOP.height, `${selector} is off the screen`);
 }
 
 async function opensWithAStrictPolicy() {
@@ -33,15 +46,43 @@ async function opensWithAStrictPolicy() {
   faults.length = 0;
 }
 
+async function opensWithTheSchemaAndAnExample() {
+  await see('#indices button', 'country');
+  await see('.node');
+  await isOnScreen('#indices button');
+  await isOnScreen('.node');
+  await see('.CodeMirror', 'FROM parts');
+  await page.click('#run');
+  await see('td', '2000');
+  await page.fill('#find', 'countr');
+  assert.deepEqual(await texts('#indices :is(summary, span)'), ['makers', 'country']);
+  await page.fill('#find', '');
+}
+
+async function keepsAHistory() {
+  await run('SELECT 41');
+  await run('SELECT 42');
+  await page.reload();
+  await page.locator('#history button', { hasText: 'SELECT 41' }).click();
+  assert.equal(await editorText(), 'SELECT 41');
+  assert.equal((await texts('#history button'))[0], 'SELECT 42');
+  await page.click('#forget');
+  await untilCount('#history button', 0);
+}
+
 async function completes() {
   await see('#indices', 'parts');
-  await page.locator('#sql').pressSequentially('SELECT 1 FROM mak');
+  await page.click('.CodeMirror');
+  await page.keyboard.press('ControlOrMeta+A');
+  await page.keyboard.type('SELECT 1 FROM mak');
+  await see('.CodeMirror-hint', 'makers');
   await page.keyboard.press('Tab');
   await page.keyboard.type(' m WHERE m.');
-  assert.deepEqual(await texts('#completions li'), ['makerkeyword', 'countrykeyword']);
+  await untilCount('.CodeMirror-hint', 2);
+  assert.deepEqual(await texts('.CodeMirror-hint'), ['makertext', 'countrytext']);
   await page.keyboard.press('ArrowDown');
   await page.keyboard.press('Tab');
-  assert.equal(await page.inputValue('#sql'), 'SELECT 1 FROM makers m WHERE m.country');
+  assert.equal(await editorText(), 'SELECT 1 FROM makers m WHERE m.country');
   await page.keyboard.type(" = 'DE'");
   await page.keyboard.press('Control+Enter');
   await see('#summary', /^1 row in \d+ ms, at cut/);
@@ -51,7 +92,7 @@ async function marksErrorsInPlace() {
   for (const button of ['#run', '#explain']) {
     await run("SELECT '😀😀😀😀',\n  makr FROM parts", button);
     await see('#error', 'makr');
-    assert.deepEqual(await texts('#backdrop mark'), ['makr']);
+    assert.deepEqual(await texts('.at-fault'), ['makr']);
   }
 }
 
@@ -75,10 +116,19 @@ async function chartsAndNeverReadsDataAsMarkup() {
   await see('td');
   assert.deepEqual(await texts('td'), [HOSTILE, '1000', 'DE', '1000']);
   await page.click('#as-chart');
-  assert.deepEqual(await texts('#result svg title'), [`${HOSTILE}: 1000`, 'DE: 1000']);
+  await page.locator('.u-over').hover({ position: { x: 50, y: 50 } });
+  await see('.u-value', HOSTILE);
+  assert.deepEqual(await texts('.u-value'), [HOSTILE, '1,000']);
   assert.equal(await page.locator('main img, #result b').count(), 0);
-  await run("SELECT timestamp '2024-01-01' + n * interval '1 day', n FROM parts WHERE n < 7");
-  await untilCount('#result circle', 7);
+  await run(`SELECT timestamp '2024-01-01' + n / 2 * interval '1 day' AS day, country, n
+             FROM parts JOIN makers USING (maker) WHERE n < 14`);
+  await untilCount('.u-label', 3);
+  assert.deepEqual(await texts('.u-label'), ['day', HOSTILE, 'DE']);
+  const { width } = await page.locator('.u-over').boundingBox();
+  await page.locator('.u-over').hover({ position: { x: width / 2, y: 50 } });
+  await see('.u-value', '2024-01-04');
+  assert.deepEqual((await texts('.u-value')).slice(1), ['7', '6']);
+  assert.equal(await page.locator('main img').count(), 0);
 }
 
 async function drawsThePlan() {
@@ -118,9 +168,24 @@ async function showsAFailover() {
   await untilCount('#map :is(.unassigned, .initializing)', 0);
 }
 
+/** The two listings are made up, since no test can start so many nodes. */
+async function fitsAThousandNodes() {
+  const nodes = Array.from({ length: 1000 }, (_, i) => ({ name: `node${i}`, state: i === 617 ? 'down' : 'up' }));
+  const copies = Array.from({ length: 3 * 480 }, (_, i) =>
+    ({ index: 'parts', shard: Math.floor(i / 3), prirep: i % 3 ? 'r' : 'p', state: 'STARTED', docs: 1, node: `node${(7 * i) % 600}` }));
+  await page.route('**/_cat/nodes?*', route => route.fulfill({ json: nodes }));
+  await page.route('**/_cat/shards?*', route => route.fulfill({ json: copies }));
+  await page.reload();
+  await see('#totals', '1,000 nodes, 480 shards. Down: node617.');
+  await page.click('.tiles [data-name=node7]');
+  await see('.node', 'node7');
+  await see('#indices button');
+  for (const selector of ['.tiles i', '.node', '#indices button', '#run']) await isOnScreen(selector);
+}
+
 try {
-  for (const step of [opensWithAStrictPolicy, completes, marksErrorsInPlace, keepsValuesExact, chartsAndNeverReadsDataAsMarkup,
-    drawsThePlan, cancels, showsAFailover]) {
+  for (const step of [opensWithAStrictPolicy, opensWithTheSchemaAndAnExample, keepsAHistory, completes, marksErrorsInPlace,
+    keepsValuesExact, chartsAndNeverReadsDataAsMarkup, drawsThePlan, cancels, showsAFailover, fitsAThousandNodes]) {
     console.log(step.name);
     await step();
     assert.deepEqual(faults, []);

@@ -23,4 +23,11 @@ with psycopg.connect() as connection:
     assert connection.execute(columns, ["makers"]).fetchall() == [("maker",), ("country",)]
     assert len(set(connection.cursor().stream("SELECT n FROM parts"))) == 5000
 
+    # A named cursor is declared in SQL, and then described as a portal.
+    for binary in [False, True]:
+        with connection.cursor("named", binary=binary) as cursor:
+            cursor.execute("SELECT n, price FROM parts WHERE n = ANY(%s) ORDER BY n", [[7, 8, 9]])
+            cursor.scroll(1)
+            assert cursor.fetchmany(5) == [(8, 8.5), (9, 9.5)]
+
 print("ok")

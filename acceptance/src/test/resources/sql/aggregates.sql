@@ -38,9 +38,9 @@ error SELECT id FROM sales WHERE count(*) > 1
 error SELECT sum(count(*)) FROM sales
 error SELECT count(*) FROM sales GROUP BY 1
 error SELECT code FROM sales GROUP BY 2
-unsupported SELECT id, row_number() OVER (ORDER BY id) FROM sales
-unsupported SELECT code, count(*) FROM sales GROUP BY ROLLUP (code)
-unsupported SELECT array_agg(id) FROM sales
+SELECT id, row_number() OVER (ORDER BY id) FROM sales
+SELECT code, count(*) FROM sales GROUP BY ROLLUP (code)
+SELECT array_agg(id ORDER BY id) FROM sales
 
 -- Aggregates that workers begin: before a join, within a union, or beside DISTINCT
 SELECT m.country, count(*), count(s.id), sum(s.part), avg(s.price), min(s.country), count(*) FILTER (WHERE s.paid) FROM makers m LEFT JOIN sales s USING (code) GROUP BY 1
@@ -53,6 +53,7 @@ SELECT country, count(DISTINCT (code, part)), count((code, part)), count(DISTINC
 SELECT m.id, count(s.*) FROM makers m LEFT JOIN sales s USING (code) GROUP BY 1
 unsupported SELECT code FROM sales GROUP BY DISTINCT code
 
+<<<<<<< HEAD
 -- A key, or a column of an outer query, is found in a comparison that will be simplified
 SELECT id::bigint FROM sales GROUP BY 1 HAVING id::bigint > -1 AND id::bigint IN (-1, 2, 3)
 SELECT CASE id::numeric WHEN 1 THEN 'one' END FROM sales GROUP BY id::numeric
@@ -84,3 +85,13 @@ unsupported SELECT count(j.*) FROM ((SELECT code FROM sales) s JOIN makers USING
 SELECT count(m.*), count(s.*) FROM makers m FULL JOIN sales s USING (code)
 unsupported SELECT count(j.*) FROM (makers m FULL JOIN sales s USING (code)) j
 unsupported SELECT count(j.*) FROM ((SELECT code FROM sales) s LEFT JOIN makers USING (code)) j
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+-- DISTINCT calls with different arguments, and groupings that are used twice
+SELECT country, count(DISTINCT code), count(DISTINCT country), avg(DISTINCT qty) FILTER (WHERE paid), max(price), count(*) FROM sales GROUP BY 1
+SELECT count(DISTINCT code), sum(DISTINCT qty), count(*), min(qty) FROM nothings
+SELECT count(DISTINCT (code, qty)), count(DISTINCT code), array_agg(DISTINCT country) FROM sales
+WITH t AS (SELECT code, count(*) AS n FROM sales GROUP BY 1) SELECT a.code, b.code FROM t a JOIN t b ON a.n = b.n + 1
+WITH t AS (SELECT code, count(*) AS n FROM sales GROUP BY 1) SELECT code, n * 100 / (SELECT sum(n) FROM t) FROM t WHERE code > 'm'
+SELECT code, country, count(*), count(*) FILTER (WHERE code LIKE 'm%'), bool_or(country NOT IN ('DE', NULL)) FROM sales GROUP BY 1, 2
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)

@@ -19,6 +19,6 @@ SELECT ((FLOOR((("public"."sales"."price" - -2.0) / 12.5)) * 12.5) + -2.0) AS "p
 SELECT "makers__via__code"."name" AS "makers__via__code__name", AVG("public"."sales"."price") AS "avg" FROM "public"."sales" LEFT JOIN "public"."makers" AS "makers__via__code" ON "public"."sales"."code" = "makers__via__code"."code" WHERE LOWER("makers__via__code"."name") LIKE ?{text %c%} GROUP BY "makers__via__code"."name" ORDER BY "avg" DESC, "makers__via__code"."name" ASC
 SELECT CAST(SUM(CASE WHEN "source"."paid" = TRUE THEN 1 ELSE 0.0 END) AS float) / NULLIF(COUNT(*), 0) AS "share" FROM (SELECT "public"."sales"."paid" AS "paid", SUBSTRING("public"."sales"."code", 1, 1234) AS "substring1" FROM "public"."sales" WHERE "public"."sales"."at" >= timestamp with time zone '2024-01-01 00:00:00.000Z') AS "source"
 -- Its standard deviation, median and cumulative sum.
-unsupported SELECT STDDEV_POP("public"."sales"."price") AS "stddev" FROM "public"."sales"
-unsupported SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY "public"."sales"."price") AS "median" FROM "public"."sales"
-unsupported SELECT "id", SUM(SUM("qty")) OVER (ORDER BY "id" ASC ROWS UNBOUNDED PRECEDING) AS "sum" FROM "public"."sales" GROUP BY "id"
+SELECT STDDEV_POP("public"."sales"."price") AS "stddev" FROM "public"."sales"
+SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY "public"."sales"."price") AS "median" FROM "public"."sales"
+SELECT "id", SUM(SUM("qty")) OVER (ORDER BY "id" ASC ROWS UNBOUNDED PRECEDING) AS "sum" FROM "public"."sales" GROUP BY "id"

@@ -76,3 +76,24 @@ SELECT id FROM makers m WHERE NOT EXISTS (SELECT FROM sales s WHERE (s.code = m.
 SELECT count(*) FROM (SELECT FROM sales JOIN makers USING (code) LIMIT 5 OFFSET 1) some_rows
 SELECT count(*) FROM (SELECT s.id FROM sales s JOIN makers m USING (code) JOIN parts p USING (part) WHERE m.active LIMIT 50) all_rows
 SELECT min(m.rating), (SELECT max(at) FROM sales JOIN makers USING (code) WHERE active), (SELECT max(qty) FROM nothings) FROM makers m JOIN sales USING (code)
+
+-- Alternatives in outer joins
+SELECT s.id, m.id FROM sales s LEFT JOIN makers m ON s.code = m.code OR s.country = m.country
+SELECT s.id, m.id FROM sales s RIGHT JOIN makers m ON (s.code = m.code OR s.price = m.rating) AND s.paid
+SELECT s.id, m.id FROM sales s LEFT JOIN makers m ON m.code IN (s.code, s.country) AND m.active
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.id IN (m.id, m.rating, NULL)
+SELECT s.id, n.id FROM sales s LEFT JOIN nothings n ON s.code = n.code OR s.qty = n.qty
+SELECT n.id, s.id FROM nothings n LEFT JOIN sales s ON s.code = n.code OR s.qty = n.qty
+SELECT d.n, m.id FROM (SELECT code, country, count(*) AS n FROM sales GROUP BY 1, 2) d LEFT JOIN makers m ON d.code = m.code OR d.country = m.country
+SELECT m.id, (SELECT count(*) FROM sales s WHERE s.code = m.code OR s.country = m.country) FROM makers m
+
+-- Ranges
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.price BETWEEN m.rating - 1 AND m.rating
+SELECT s.id, m.id FROM makers m LEFT JOIN sales s ON s.price >= m.rating AND s.price <= -m.rating
+SELECT s.id, m.id FROM makers m LEFT JOIN sales s ON s.at > m.since AND s.at <= m.since + interval '1 day'
+SELECT s.id, m.id FROM makers m JOIN sales s ON s.paid > m.active
+SELECT s.id, p.id FROM parts p JOIN sales s ON s.qty > p.part * 1000000000::bigint OR s.qty IS NULL
+SELECT s.id, p.id FROM parts p JOIN sales s ON s.qty BETWEEN -p.part * 1000000000::bigint AND p.part * 1000000000::bigint
+SELECT s.id, p.id FROM parts p LEFT JOIN sales s ON s.qty < p.part * 1.5 AND s.code > p.label
+SELECT s.id, p.id FROM parts p JOIN sales s ON p.part <> 1 AND s.qty < 10 / (p.part - 1)
+error SELECT s.id, p.id FROM parts p JOIN sales s ON s.qty < p.part * 1000000000

@@ -13,3 +13,21 @@ SELECT count(*), sum(id) FROM owners WHERE code IN (SELECT code FROM events)
 SELECT count(*), sum(n), max(n) FROM (SELECT code, count(*) AS n FROM events GROUP BY code) d JOIN owners USING (code)
 SELECT count(*), min(code), max(code) FROM (SELECT code FROM events UNION SELECT code FROM owners) d
 SELECT count(*) FROM events a JOIN (SELECT code FROM events WHERE id < 500) b USING (code)
+SELECT count(*), sum(e.id), sum(o.id) FROM owners o JOIN events e ON e.num BETWEEN o.num AND o.num + 3 WHERE o.band = 7 AND o.id < 3000
+SELECT count(*), count(e.id), sum(e.id) FROM owners o LEFT JOIN events e ON e.amount > o.id AND e.amount < o.id + 0.3 WHERE o.id < 260 AND o.band < 4
+SELECT count(*), count(e.id), sum(e.id) FROM owners o LEFT JOIN events e ON e.code = o.code OR e.num = o.num WHERE o.id < 30
+SELECT e.id FROM events e WHERE e.id < 9000 AND NOT EXISTS (SELECT 1 FROM events f WHERE f.code = e.code AND f.num < e.num AND f.num >= e.num - 20)
+SELECT id, code FROM events ORDER BY code DESC, id LIMIT 20 OFFSET 30000
+SELECT id, amount * 2 FROM events WHERE id % 5 <> 0 ORDER BY amount NULLS FIRST, id OFFSET 63900
+SELECT count(*), sum(n), sum(a) FROM (SELECT num * 1000003, code, count(*) AS n, avg(amount) AS a FROM events GROUP BY 1, 2) d
+SELECT count(DISTINCT code), count(DISTINCT amount), sum(DISTINCT num) FILTER (WHERE amount > 3), count(*) FROM events
+WITH t AS (SELECT code, count(*) AS n FROM events GROUP BY 1) SELECT code FROM t WHERE n = (SELECT max(n) FROM t)
+SELECT o.id, (SELECT count(*) FROM events e WHERE e.amount < o.band / 4.0::float8), (SELECT sum(e.id) FROM events e WHERE o.num <= e.num) FROM owners o WHERE o.id < 42
+SELECT o.id, (SELECT min(e.code) FROM events e WHERE e.amount >= -o.band AND e.id < 9000), (SELECT max(e.id) FROM events e WHERE e.id < o.num) FROM owners o WHERE o.id < 42
+SELECT o.id, (SELECT e.id FROM events e WHERE e.amount <= o.band ORDER BY e.amount DESC, e.id LIMIT 1) FROM owners o WHERE o.id < 42
+SELECT o.id, n.* FROM owners o LEFT JOIN LATERAL (SELECT e.id FROM events e WHERE e.num > o.num ORDER BY e.code NULLS FIRST, e.id LIMIT 2 OFFSET 1) n ON true WHERE o.id < 20
+SELECT o.band, count(*), count(e.id), avg(e.amount) FROM owners o LEFT JOIN events e ON e.id % 2 = o.id % 2 AND e.id < o.band WHERE o.id < 100 GROUP BY 1
+SELECT DISTINCT ON (amount) amount, id FROM events ORDER BY amount, code DESC, id
+SELECT band, id FROM (SELECT band, id, rank() OVER (PARTITION BY band ORDER BY nullif(id / 9000, 7) DESC NULLS LAST) AS r FROM owners) d WHERE r = 1
+SELECT e.id % 3 = 0, e.code LIKE 'o1%', count(*) FILTER (WHERE e.code > 'o5' OR e.code IS NULL), sum(e.amount * 2 - 1) FROM events e GROUP BY 1, 2
+SELECT date_trunc('week', t), extract(dow FROM t), t::date, count(*), sum(extract(hour FROM t)), min(date_trunc('hour', t)), sum(extract(second FROM t)) FROM (SELECT timestamp '1969-12-20' + nullif(id, 5) * interval '31.5 seconds' AS t FROM events) d GROUP BY 1, 2, 3

@@ -66,7 +66,7 @@ SELECT code FROM sales EXCEPT SELECT code FROM makers
 SELECT * FROM (VALUES ('m0', 1), ('m2', 2.5), (NULL, NULL)) v (code, weight) LEFT JOIN makers USING (code)
 error SELECT id FROM sales UNION SELECT code FROM makers
 error SELECT id FROM sales UNION SELECT id, code FROM makers
-unsupported WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 3) SELECT * FROM t
+WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 3) SELECT * FROM t
 -- A subquery must not run for rows that never reach it, nor confuse outer values that are equal yet not the same.
 SELECT n, CASE WHEN n <> 0 THEN (SELECT max(part / n) FROM parts) END FROM (VALUES (0), (2), (NULL)) v (n)
 SELECT n, CASE WHEN n = 0 THEN 0 ELSE (SELECT part / n FROM parts ORDER BY part LIMIT 1) END FROM (VALUES (0), (2), (NULL)) v (n)
@@ -146,3 +146,19 @@ SELECT 1 WHERE 3 IN (SELECT qty FROM sales) AND 'm0' IN (SELECT code FROM makers
 SELECT 1 WHERE 3 > ALL (SELECT id FROM parts WHERE id < 3) AND EXISTS (SELECT 1 FROM sales)
 SELECT 1 IN (SELECT 1), (1, 2) IN (SELECT 1, 2)
 SELECT id FROM parts p WHERE EXISTS (SELECT 1 WHERE p.id IN (SELECT qty FROM sales))
+
+-- One row, or one extreme, settles whether there is any
+SELECT EXISTS (SELECT 1 FROM sales s JOIN makers m USING (code)), EXISTS (SELECT 1 FROM sales s JOIN nothings n USING (code)), NOT EXISTS (SELECT 1 FROM sales s JOIN makers m ON s.code = m.name)
+SELECT id FROM makers m WHERE EXISTS (SELECT 1 FROM sales s WHERE s.price > m.rating * 300000)
+SELECT id FROM makers m WHERE NOT EXISTS (SELECT 1 FROM sales s WHERE s.code = m.code AND m.rating >= s.price)
+SELECT id FROM makers m WHERE NOT EXISTS (SELECT 1 FROM nothings n WHERE n.qty < m.id)
+SELECT id, EXISTS (SELECT 1 FROM sales s WHERE s.country = m.country AND s.code < m.code) FROM makers m
+SELECT id FROM makers m WHERE EXISTS (SELECT 1 FROM sales s WHERE s.paid < m.active)
+SELECT id FROM makers m WHERE EXISTS (SELECT 1 FROM sales s WHERE s.at - s.at::date > m.since - m.since::date)
+SELECT id FROM makers m WHERE EXISTS (SELECT 1 FROM sales s WHERE s.code = m.code AND s.qty + 1 > m.id) AND m.code = 'm0'
+SELECT id, rating > ALL (SELECT price FROM sales WHERE id < 2), rating <= ANY (SELECT price FROM sales WHERE id > 3) FROM makers
+SELECT min(at), max(price) FROM sales
+SELECT min(qty), max(qty) FROM nothings
+SELECT id FROM sales WHERE code IN (SELECT code FROM makers WHERE active) OR (qty > 0 AND part IN (SELECT part FROM parts))
+SELECT id FROM sales WHERE NOT (code IN (SELECT code FROM makers) OR part IN (SELECT part FROM parts WHERE part > 1))
+SELECT id FROM sales s WHERE id = 9 OR code NOT IN (SELECT code FROM makers m WHERE m.country = s.country) OR (code, country) IN (SELECT code, country FROM makers)

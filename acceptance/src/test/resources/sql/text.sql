@@ -27,7 +27,7 @@ unsupported SELECT id FROM makers WHERE about ~ '\bwire'
 unsupported SELECT id FROM makers WHERE about ~ '(e)\1'
 unsupported SELECT id FROM makers WHERE name ~* 'ZOË'
 unsupported SELECT id FROM makers WHERE name SIMILAR TO 'A%'
-unsupported SELECT substring(name FROM '1') FROM makers
+SELECT substring(name FROM '1') FROM makers
 
 SELECT id FROM makers WHERE match(about, 'steel')
 SELECT id FROM makers WHERE match(about, 'NUTS, paper')

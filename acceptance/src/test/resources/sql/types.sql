@@ -12,8 +12,8 @@ error SELECT id FROM sales WHERE qty = '1.5'
 error SELECT id FROM sales WHERE code = 1
 error SELECT id FROM sales WHERE qty = ?{text 1}
 error SELECT coalesce(code, qty) FROM sales
-unsupported SELECT price::real FROM sales
-unsupported SELECT ARRAY[1, 2]
+SELECT price::real FROM sales
+SELECT ARRAY[1, 2]
 unsupported SELECT '{}'::jsonb
 
 -- Three-valued logic

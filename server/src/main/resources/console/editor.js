@@ -1,89 +1,80 @@
-// A plain textarea with transparent text. A copy of the text behind it has the colours and the mark of an error.
+// CodeMirror, with completion from the schema and a mark for an error.
 import { byId, html } from './dom.js';
-import { completions, tokens } from './words.js';
+import { completions } from './words.js';
 
 export class Editor {
-  #area = byId('sql');
-  #list = byId('completions');
-  #offer = { from: 0, options: [] };
-  #chosen = 0;
+  #editor;
+  #errorMark;
 
   constructor(schema, onRun) {
-    this.#area.addEventListener('input', () => {
-      sessionStorage.setItem('sql', this.text);
-      this.#paint();
-      this.#show(completions(this.text, this.#area.selectionStart, schema));
+    const offer = () => this.#editor.showHint({ hint: () => this.#hints(schema), completeSingle: false, customKeys: HINT_KEYS });
+    const run = () => {
+      this.#editor.closeHint();
+      onRun();
+    };
+    this.#editor = CodeMirror(byId('editor'), {
+      value: sessionStorage.getItem('sql') ?? '',
+      mode: 'text/x-pgsql',
+      theme: 'cutline',
+      screenReaderLabel: 'SQL',
+      autofocus: true,
+      lineNumbers: true,
+      lineWrapping: true,
+      matchBrackets: true,
+      smartIndent: false,
+      // Tab leaves the editor, unless it takes a completion.
+      extraKeys: { 'Ctrl-Enter': run, 'Cmd-Enter': run, 'Ctrl-/': 'toggleComment', 'Cmd-/': 'toggleComment', Tab: false, 'Shift-Tab': false },
     });
-    this.#area.addEventListener('keydown', event => this.#press(event, onRun));
-    this.#area.addEventListener('blur', () => this.#close());
-    this.#area.addEventListener('click', () => this.#close());
-    this.#area.value = sessionStorage.getItem('sql') ?? '';
-    this.#paint();
+    this.#editor.on('inputRead', (_, change) => change.origin === '+input' && offer());
+    this.#editor.on('change', () => {
+      this.#errorMark?.clear();
+      sessionStorage.setItem('sql', this.text);
+    });
+  }
+
+  get isUntouched() {
+    return sessionStorage.getItem('sql') === null;
   }
 
   get text() {
-    return this.#area.value;
+    return this.#editor.getValue();
   }
 
-  /** Types at the caret, in the only way that keeps the browser's undo history. */
+  /** Undo brings back what was there. */
+  set text(text) {
+    this.#editor.setValue(text);
+    this.#editor.execCommand('goDocEnd');
+    this.#editor.focus();
+  }
+
   insert(text) {
-    this.#area.focus();
-    document.execCommand('insertText', false, text);
-    this.#close();
+    this.#editor.replaceSelection(text);
+    this.#editor.focus();
   }
 
   /** Underlines the token at a position, which counts code points from 1, until the text changes. */
   markError(position) {
     const offset = [...this.text].slice(0, position - 1).join('').length;
-    this.#paint(Math.min(offset, this.text.trimEnd().length - 1));
-    this.#area.focus();
-    this.#area.setSelectionRange(offset, offset);
+    const { line, ch } = this.#editor.posFromIndex(Math.min(offset, this.text.trimEnd().length - 1));
+    const { start, end } = this.#editor.getTokenAt({ line, ch: ch + 1 }, true);
+    this.#errorMark?.clear();
+    this.#errorMark = this.#editor.markText({ line, ch: start }, { line, ch: end }, { className: 'at-fault' });
+    this.#editor.setCursor(this.#editor.posFromIndex(offset));
+    this.#editor.focus();
   }
 
-  #paint(errorOffset = -1) {
-    const spans = tokens(this.text).map(({ word, kind, from, to }) =>
-      html(from <= errorOffset && errorOffset < to ? 'mark' : 'span', { class: kind, 'data-from': from }, word));
-    byId('backdrop').replaceChildren(html('span', {}, spans), '\n');
-  }
-
-  #press(event, onRun) {
-    const count = this.#offer.options.length;
-    if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
-      this.#close();
-      onRun();
-    } else if (count > 0 && event.key === 'Tab') {
-      this.#accept(this.#offer.options[this.#chosen]);
-    } else if (count > 0 && (event.key === 'ArrowDown' || event.key === 'ArrowUp')) {
-      this.#show(this.#offer, (this.#chosen + count + (event.key === 'ArrowDown' ? 1 : -1)) % count);
-    } else {
-      return this.#close();
-    }
-    event.preventDefault();
-  }
-
-  #show(offer, chosen = 0) {
-    [this.#offer, this.#chosen] = [offer, chosen];
-    this.#list.hidden = offer.options.length === 0;
-    this.#list.replaceChildren(...offer.options.map((option, i) => this.#item(option, i === chosen)));
-    const word = byId('backdrop').querySelector(`[data-from="${Math.min(offer.from, this.#area.selectionStart - 1)}"]`);
-    if (word) Object.assign(this.#list.style, { left: `${word.offsetLeft}px`, top: `${word.offsetTop + word.offsetHeight}px` });
-  }
-
-  #item(option, isChosen) {
-    const item = html('li', { role: 'option', 'aria-selected': isChosen }, option.text, html('small', {}, option.note));
-    item.addEventListener('mousedown', event => {
-      event.preventDefault();
-      this.#accept(option);
-    });
-    return item;
-  }
-
-  #accept(option) {
-    this.#area.selectionStart = this.#offer.from;
-    this.insert(option.text);
-  }
-
-  #close() {
-    this.#show({ from: 0, options: [] });
+  #hints(schema) {
+    const to = this.#editor.getCursor();
+    const { from, options } = completions(this.text, this.#editor.indexFromPos(to), schema);
+    const list = options.map(({ text, note }) => ({ text, render: item => item.append(text, html('small', {}, note)) }));
+    return { list, from: this.#editor.posFromIndex(from), to };
   }
 }
+
+/** Not Enter, which must still begin a new line. */
+const HINT_KEYS = {
+  Up: (_, menu) => menu.moveFocus(-1),
+  Down: (_, menu) => menu.moveFocus(1),
+  Tab: (_, menu) => menu.pick(),
+  Esc: (_, menu) => menu.close(),
+};

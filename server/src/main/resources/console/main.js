@@ -3,6 +3,8 @@ import { get, poll, query } from './api.js';
 import { chart } from './chart.js';
 import { byId, counted, html } from './dom.js';
 import { Editor } from './editor.js';
+import { example } from './example.js';
+import { History } from './history.js';
 import { ClusterMap } from './map.js';
 import { plan } from './plan.js';
 import { showQueries } from './queries.js';
@@ -14,6 +16,7 @@ const STALE_CUT_MS = 1500;
 
 const schema = new Schema(name => editor.insert(name));
 const editor = new Editor(schema.columns, () => run(false));
+const history = new History(sql => (editor.text = sql));
 const map = new ClusterMap();
 let running = new AbortController();
 let answer;
@@ -26,6 +29,7 @@ async function run(explain) {
   const prefix = explain && !isExplain ? 'EXPLAIN ANALYZE ' : '';
   const showsPlan = explain || isExplain;
   const { signal } = begin();
+  history.add(text);
   const started = performance.now();
   try {
     // An answer that was reused ran no plan, and so would have no figures to show.
@@ -97,8 +101,16 @@ async function watchCluster() {
   const [nodes, copies] = await Promise.all([get('/_cat/nodes?format=json'), get('/_cat/shards?format=json')]);
   map.show(nodes, copies);
   byId('map').classList.remove('stale');
-  await schema.follow([...new Set(copies.map(copy => copy.index))]);
   return Math.max(2000, 100 * nodes.length);
+}
+
+async function watchSchema() {
+  await schema.refresh();
+  if (editor.isUntouched) {
+    const text = await example(schema.columns);
+    if (editor.isUntouched) editor.text = text;
+  }
+  return 15_000;
 }
 
 byId('run').onclick = () => run(false);
@@ -108,4 +120,5 @@ byId('as-table').onclick = () => showAs(table);
 byId('as-chart').onclick = () => showAs(chart);
 byId('csv').onclick = () => downloadCsv(answer);
 poll(watchNode, () => showCut('this node does not answer', false));
+poll(watchSchema);
 poll(watchCluster, () => byId('map').classList.add('stale'));

@@ -1,8 +1,11 @@
-// Every copy of every shard, as a square on its node, and a log of what has changed between two looks.
+// The cluster, and a log of what has changed between two looks. In a small one every copy of every shard is a square on its
+// node. In a large one every node is a square, and only the one that was clicked shows its copies.
 import { byId, counted, html } from './dom.js';
 
 const NEW_LEADER_MS = 15_000;
 const MOST_EVENTS = 5;
+const MOST_CARDS = 6;
+const MOST_SQUARES = 2000;
 const NO_NODE = 'Missing copies';
 
 const shardOf = copy => `${copy.index} shard ${copy.shard}`;
@@ -13,6 +16,7 @@ export class ClusterMap {
   #leaders = new Map();
   /** For each node, the shards that it held when it last answered. */
   #lastHeld = new Map();
+  #chosen;
 
   /** Takes the rows of `_cat/nodes` and `_cat/shards`. */
   show(nodes, copies) {
@@ -20,7 +24,29 @@ export class ClusterMap {
     this.#noteLeaders(copies.filter(copy => copy.prirep === 'p'));
     const held = this.#byNode(nodes, copies);
     const places = held.has(NO_NODE) ? [...nodes, { name: NO_NODE, state: '' }] : nodes;
-    byId('map').replaceChildren(...places.map(node => this.#card(node, held.get(node.name) ?? [])));
+    const card = node => this.#card(node, held.get(node.name) ?? []);
+    byId('totals').replaceChildren(...totals(nodes, copies));
+    if (nodes.length <= MOST_CARDS && copies.length <= MOST_SQUARES) {
+      byId('map').replaceChildren(...places.map(card));
+      return;
+    }
+    const detail = html('div', {}, places.filter(node => node.name === this.#chosen).map(card));
+    const tiles = places.map(node => {
+      const tile = this.#tile(node, held.get(node.name) ?? []);
+      tile.onclick = () => {
+        this.#chosen = node.name;
+        detail.replaceChildren(card(node));
+      };
+      return tile;
+    });
+    byId('map').replaceChildren(html('div', { class: nodes.length > 200 ? 'tiles' : 'tiles few' }, tiles), detail);
+  }
+
+  /** It takes the colour of the most notable of its copies. */
+  #tile(node, copies) {
+    const roles = new Set(copies.map(copy => this.#role(copy)));
+    const role = node.state === 'down' ? 'away' : (['unassigned', 'initializing', 'promoted', 'leader'].find(one => roles.has(one)) ?? 'replica');
+    return html('i', { class: role, 'data-name': node.name, title: `${node.name} ${node.state}, with ${counted(copies.length, 'shard')}` });
   }
 
   /** `_cat/shards` gives no node for a copy that does not answer, so it is put where it was last seen. */
@@ -34,9 +60,10 @@ export class ClusterMap {
   #noteNodes(nodes) {
     for (const node of nodes) {
       const before = this.#nodes.get(node.name) ?? node;
-      if (node.state !== before.state) log(`${node.name} is ${node.state}`);
       if (node.cut_assembler === 'true' && before.cut_assembler !== 'true') log(`${node.name} now assembles cuts`);
     }
+    const changed = nodes.filter(node => node.state !== (this.#nodes.get(node.name) ?? node).state);
+    Map.groupBy(changed, node => node.state).forEach((alike, state) => log(`${named(alike.map(node => node.name))} ${alike.length > 1 ? 'are' : 'is'} ${state}`));
     this.#nodes = new Map(nodes.map(node => [node.name, node]));
   }
 
@@ -45,14 +72,14 @@ export class ClusterMap {
     leaders.filter(copy => !known.has(shardOf(copy))).forEach(copy => known.set(shardOf(copy), { node: copy.node, since: 0 }));
     const moved = leaders.filter(copy => known.get(shardOf(copy)).node !== copy.node);
     moved.forEach(copy => known.set(shardOf(copy), { node: copy.node, since: Date.now() }));
-    Map.groupBy(moved, copy => copy.node).forEach((taken, node) => log(`${node} took the lead of ${counted(taken.length, 'shard')}`));
+    if (moved.length > 0) log(`${named([...new Set(moved.map(copy => copy.node))])} took the lead of ${counted(moved.length, 'shard')}`);
   }
 
   #card(node, copies) {
     const leads = copies.filter(copy => copy.prirep === 'p').length;
     const facts = `leads ${leads} of ${copies.length}${node.cut_assembler === 'true' ? ', assembles cuts' : ''}`;
     const strips = [...Map.groupBy(copies, copy => copy.index)].map(([index, ofIndex]) =>
-      html('div', { class: 'strip' }, html('small', { title: index }, index), html('div', {}, ofIndex.map(copy => this.#square(copy)))));
+      html('div', { class: ofIndex.length > 100 ? 'strip dense' : 'strip' }, html('small', { title: index }, index), html('div', {}, ofIndex.map(copy => this.#square(copy)))));
     return html('div', { class: `node ${node.state}`, 'data-name': node.name },
       html('h3', {}, node.name, html('span', { class: 'state' }, node.state), html('small', {}, facts)),
       strips);
@@ -67,6 +94,16 @@ export class ClusterMap {
     if (copy.prirep !== 'p') return ['INITIALIZING', 'UNASSIGNED'].includes(copy.state) ? copy.state.toLowerCase() : 'replica';
     return Date.now() - this.#leaders.get(shardOf(copy)).since < NEW_LEADER_MS ? 'promoted' : 'leader';
   }
+}
+
+const named = names => (names.length > 3 ? `${names.slice(0, 2).join(', ')} and ${names.length - 2} more` : names.join(', '));
+
+function totals(nodes, copies) {
+  const down = nodes.filter(node => node.state === 'down').map(node => node.name);
+  const shards = new Set(copies.map(shardOf)).size;
+  const leaderless = shards - new Set(copies.filter(copy => copy.prirep === 'p').map(shardOf)).size;
+  const troubles = [down.length > 0 && `Down: ${named(down)}.`, leaderless > 0 && `${counted(leaderless, 'shard')} without a leader.`];
+  return [`${counted(nodes.length, 'node')}, ${counted(shards, 'shard')}. `, html('b', {}, troubles.filter(Boolean).join(' '))];
 }
 
 function log(event) {

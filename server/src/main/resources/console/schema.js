@@ -1,37 +1,59 @@
 // The indices and their columns, for the sidebar and for completion.
-import { get } from './api.js';
+import { query } from './api.js';
 import { byId, html } from './dom.js';
 import { quoted } from './words.js';
 
+const FIELDS = `SELECT i.index_name, field_name, data_type FROM cutline.indices i LEFT JOIN cutline.fields ON index_oid = oid
+                ORDER BY shards DESC, 1, number`;
+const PATIENCE_MS = 10_000;
+
+/** With more columns than this in all, the indices start folded. */
+const MOST_UNFOLDED = 40;
+
 export class Schema {
-  /** From the name of each index to its columns. */
+  /** From the name of each index to its columns. The indices with most shards come first. */
   columns = new Map();
+  #known = '';
+  #open = new Map();
 
   constructor(onPick) {
     this.onPick = onPick;
+    byId('find').oninput = () => this.#show();
   }
 
-  /** Asks only for the mappings of indices that are new. */
-  async follow(names) {
-    if (names.length === this.columns.size && names.every(name => this.columns.has(name))) return;
-    [...this.columns.keys()].filter(name => !names.includes(name)).forEach(name => this.columns.delete(name));
-    for (const name of names.filter(name => !this.columns.has(name))) {
-      const description = await get(`/${encodeURIComponent(name)}/_mapping`);
-      this.columns.set(name, columnsOf(description[name].mappings, ''));
-    }
-    byId('indices').replaceChildren(...names.map(name => this.#entry(name)));
+  async refresh() {
+    const { rows } = await query({ query: FIELDS, cache: false }, AbortSignal.timeout(PATIENCE_MS));
+    if (JSON.stringify(rows) === this.#known) return;
+    this.#known = JSON.stringify(rows);
+    this.columns.clear();
+    Map.groupBy(rows, ([index]) => index).forEach((fields, index) => {
+      this.columns.set(index, fields.filter(([, name]) => name !== null).map(([, name, type]) => ({ name, type: shorter(type) })));
+      if (!this.#open.has(index)) this.#open.set(index, rows.length <= MOST_UNFOLDED);
+    });
+    this.#show();
   }
 
-  #entry(index) {
-    const buttons = this.columns.get(index).map(({ name, type }) => {
-      const button = html('button', {}, name, html('small', {}, type));
-      button.addEventListener('click', () => this.onPick(quoted(name)));
+  #show() {
+    const sought = byId('find').value.toLowerCase();
+    const matches = name => name.toLowerCase().includes(sought);
+    byId('indices').replaceChildren(...[...this.columns.keys()].sort().flatMap(index => {
+      const columns = this.columns.get(index).filter(({ name }) => matches(index) || matches(name));
+      return matches(index) || columns.length > 0 ? [this.#entry(index, columns, !matches(index))] : [];
+    }));
+  }
+
+  #entry(index, columns, mustOpen) {
+    const buttons = columns.map(({ name, type }) => {
+      const button = html('button', { title: name }, html('span', {}, name), html('small', {}, type));
+      button.onclick = () => this.onPick(quoted(name));
       return button;
     });
-    return html('details', {}, html('summary', {}, index), buttons);
+    const summary = html('summary', { title: index }, index);
+    const entry = html('details', {}, summary, buttons);
+    entry.open = mustOpen || this.#open.get(index);
+    summary.onclick = () => this.#open.set(index, !entry.open);
+    return entry;
   }
 }
 
-const columnsOf = ({ properties = {} }, prefix) =>
-  Object.entries(properties).flatMap(([name, field]) =>
-    field.properties ? columnsOf(field, `${prefix}${name}.`) : [{ name: prefix + name, type: field.type }]);
+const shorter = type => type.replace(/ (precision|without time zone)/, '');

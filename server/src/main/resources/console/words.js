@@ -1,4 +1,4 @@
-// What the editor knows of SQL: enough to colour it and to complete a word. The node does the parsing.
+// What the editor knows of SQL: enough to complete a word. The node does the parsing.
 
 const KEYWORDS = new Set(`SELECT FROM WHERE GROUP BY HAVING ORDER LIMIT OFFSET JOIN LEFT RIGHT FULL INNER OUTER CROSS ON
   USING AS AND OR NOT IN IS NULL EXISTS BETWEEN LIKE ILIKE CASE WHEN THEN ELSE END DISTINCT FILTER UNION ALL WITH ASC DESC

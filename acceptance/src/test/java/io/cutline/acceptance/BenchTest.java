@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BenchTest {
     @Test
@@ -35,10 +37,12 @@ class BenchTest {
         }
     }
 
-    @Test
-    void theOtherSchemaGetsRightAnswersAndNoErrors(@TempDir Path dir) throws Exception {
-        String options = "bench rides --nodes 1 --replicas 0 --scale 0.02 --heap 768m --warmup 0 --duration 3"
-                + " --connections 10 --join-rate 20 --write-rate 1000";
+    @ParameterizedTest
+    @ValueSource(strings = {"rides", "helpdesk"})
+    void theOtherSchemasGetRightAnswersAndNoErrors(String workload, @TempDir Path dir) throws Exception {
+        String options =
+                "bench " + workload + " --nodes 1 --replicas 0 --scale 0.02 --heap 768m --warmup 0 --duration 3"
+                        + " --connections 10 --join-rate 20 --write-rate 1000";
         try (var bench = new Program(Processes.cutline(options.split(" ")), dir)) {
             assertThat(bench.awaitExit()).as(bench::output).isZero();
             assertThat(bench.output()).contains("RESULT", ": 0 wrong").doesNotContain("failed like");

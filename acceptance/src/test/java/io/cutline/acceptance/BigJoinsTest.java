@@ -11,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Joins that are large for the memory that the nodes allow them, on real processes, while a worker stalls or dies. */
 class BigJoinsTest {
@@ -25,11 +26,14 @@ class BigJoinsTest {
             {"freshness": "latest", "cache": false,
              "query": "SELECT count(*), sum(o.n + s.n)::bigint FROM orders o JOIN suppliers s ON o.domain = s.domain"}""";
 
-    @Test
-    void sixAtOnceAreExactWhateverBecomesOfAWorker() {
+    /** Keys that travel as numbers take less room than their text, so it takes a lower limit to make them spill. */
+    @ParameterizedTest
+    @CsvSource({"off, 4000000", "auto, 1000000"})
+    void sixAtOnceAreExactWhateverBecomesOfAWorker(String keyNumbers, String spillAbove) {
         try (LocalCluster cluster = LocalCluster.ofNodes(3)
                 .heap("512m")
-                .property("cutline.spill_above", "4000000")
+                .property("cutline.key_numbers", keyNumbers)
+                .property("cutline.spill_above", spillAbove)
                 .property("cutline.task_rows", "20000")
                 .start()) {
             load(cluster, "suppliers", SUPPLIERS);

@@ -9,6 +9,10 @@ public enum ErrorCode {
     BAD_REQUEST("22023", 400, "illegal_argument_exception"),
     @Tag(1)
     BAD_DOCUMENT("22P02", 400, "mapper_parsing_exception"),
+    @Tag(90)
+    UNMAPPED_FIELD("22P02", 400, "strict_dynamic_mapping_exception"),
+    @Tag(91)
+    ALIAS_NOT_FOUND("42P01", 404, "aliases_not_found_exception"),
     @Tag(2)
     BAD_INDEX_NAME("42602", 400, "invalid_index_name_exception"),
     @Tag(3)
@@ -139,13 +143,44 @@ public enum ErrorCode {
     @Tag(60)
     TOO_MANY_ROWS("21000", 400, "cardinality_violation"),
 
+    @Tag(100)
+    WINDOWING_ERROR("42P20", 400, "windowing_error"),
+    @Tag(101)
+    INVALID_RECURSION("42P19", 400, "invalid_recursion"),
+    @Tag(102)
+    NULL_NOT_ALLOWED("22004", 400, "null_value_not_allowed"),
+    @Tag(103)
+    INVALID_FRAME_SIZE("22013", 400, "invalid_preceding_or_following_size"),
+    @Tag(104)
+    INVALID_NTILE("22014", 400, "invalid_argument_for_ntile_function"),
+    @Tag(105)
+    INVALID_NTH_VALUE("22016", 400, "invalid_argument_for_nth_value_function"),
+    @Tag(106)
+    INVALID_BUCKETS("2201G", 400, "invalid_argument_for_width_bucket_function"),
+    @Tag(107)
+    TOO_MANY_ARGUMENTS("54023", 400, "too_many_arguments"),
+    @Tag(108)
+    UNDEFINED_WINDOW("42704", 400, "undefined_object"),
+
     // Access.
     @Tag(61)
     UNAUTHENTICATED("28P01", 401, "security_exception"),
     @Tag(62)
     ENCRYPTION_REQUIRED("28000", 400, "security_exception"),
     @Tag(63)
-    FORBIDDEN("42501", 403, "security_exception");
+    FORBIDDEN("42501", 403, "security_exception"),
+    @Tag(value = 120, since = 1)
+    ROLE_NOT_FOUND("42704", 404, "resource_not_found_exception"),
+    @Tag(value = 121, since = 1)
+    ROLE_EXISTS("42710", 400, "resource_already_exists_exception"),
+    @Tag(value = 122, since = 1)
+    OVER_ROLE_LIMIT("53400", 429, "rejected_execution_exception"),
+
+    // Transactions.
+    @Tag(80)
+    NO_TRANSACTION("25P01", 400, "no_active_sql_transaction"),
+    @Tag(81)
+    UNKNOWN_SAVEPOINT("3B001", 400, "invalid_savepoint_specification");
 
     private final String sqlState;
     private final int httpStatus;

@@ -1,15 +1,18 @@
 package io.cutline.exec;
 
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.access.Limit;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.cut.Cut;
 import io.cutline.exec.admission.Admission;
 import io.cutline.plan.logical.Plan;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Runs plans. Its calls block. */
 public interface Engine {
@@ -19,6 +22,7 @@ public interface Engine {
      * @param params values for the plan's {@code Expr.Param}s
      * @param indices those that the plan scans, by name. The caller holds a lease on the cut, which covers them
      * @param cache whether work of earlier queries may be reused
+     * @param memoryLimit what the caller's role lets it hold on each node
      */
     record Query(
             Plan plan,
@@ -26,7 +30,18 @@ public interface Engine {
             Map<String, IndexInfo> indices,
             Cut cut,
             boolean cache,
-            DynamicFilterMode dynamicFilterMode) {}
+            DynamicFilterMode dynamicFilterMode,
+            @Added(tag = 0, skippable = true) Optional<Limit> memoryLimit) {
+        public Query(
+                Plan plan,
+                List<Expr.Literal> params,
+                Map<String, IndexInfo> indices,
+                Cut cut,
+                boolean cache,
+                DynamicFilterMode dynamicFilterMode) {
+            this(plan, params, indices, cut, cache, dynamicFilterMode, Optional.empty());
+        }
+    }
 
     /** How a join's keys go to the other side's shards. The answer is the same either way. */
     enum DynamicFilterMode {

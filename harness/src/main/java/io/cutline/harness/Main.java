@@ -4,6 +4,7 @@ import io.cutline.harness.bench.BenchCommand;
 import io.cutline.harness.check.CheckCommand;
 import io.cutline.harness.demo.DemoCommand;
 import io.cutline.harness.train.TrainCommand;
+import io.cutline.harness.workload.Profile;
 import io.cutline.harness.workload.Share;
 import io.cutline.tools.util.Commands;
 import picocli.CommandLine;
@@ -28,6 +29,10 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        Commands.runAndExit(new CommandLine(new Main()).registerConverter(Share.class, Share::parse), arguments);
+        Commands.runAndExit(
+                new CommandLine(new Main())
+                        .registerConverter(Share.class, Share::parse)
+                        .registerConverter(Profile.class, Profile::parse),
+                arguments);
     }
 }

@@ -2,6 +2,7 @@ package io.cutline.planted;
 
 import io.cutline.cluster.data.ApplyResentWrites;
 import io.cutline.cluster.data.SkipLogOnStart;
+import io.cutline.cluster.data.WritePastSeal;
 import io.cutline.cluster.raft.TrustAnyDisk;
 import io.cutline.cluster.recovery.JoinAnyPeer;
 import io.cutline.cut.LatestDoesNotWait;
@@ -9,6 +10,7 @@ import io.cutline.cut.NewestReaders;
 import io.cutline.cut.RareCuts;
 import io.cutline.cut.ShareHeldCut;
 import io.cutline.exec.exchange.NoFailover;
+import io.cutline.exec.keys.NamesSurviveRestart;
 import io.cutline.exec.task.RewindTooFar;
 import io.cutline.server.rest.WriteAsksEveryGroup;
 import io.cutline.view.ReuseUnpatched;
@@ -26,7 +28,9 @@ public enum PlantedBug {
     SHARE_HELD_CUT(ShareHeldCut.class),
     RARE_CUTS(RareCuts.class),
     SKIP_LOG_ON_START(SkipLogOnStart.class),
+    WRITE_PAST_SEAL(WritePastSeal.class),
     REUSE_UNPATCHED(ReuseUnpatched.class),
+    NAMES_SURVIVE_RESTART(NamesSurviveRestart.class),
     NO_FAILOVER(NoFailover.class),
     WRITE_ASKS_EVERY_GROUP(WriteAsksEveryGroup.class);
 

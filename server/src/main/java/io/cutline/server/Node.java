@@ -2,6 +2,7 @@ package io.cutline.server;
 
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.NodeConfig;
+import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.memory.MemoryUse;
@@ -18,6 +19,7 @@ import io.cutline.server.http.Router;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
 import io.cutline.server.pg.PgProtocol;
+import io.cutline.server.rest.AliasEndpoints;
 import io.cutline.server.rest.BulkEndpoint;
 import io.cutline.server.rest.CatEndpoints;
 import io.cutline.server.rest.ClusterEndpoints;
@@ -25,23 +27,20 @@ import io.cutline.server.rest.ConsoleEndpoints;
 import io.cutline.server.rest.DocumentEndpoints;
 import io.cutline.server.rest.IndexEndpoints;
 import io.cutline.server.rest.QueryEndpoints;
+import io.cutline.server.rest.ReadyEndpoints;
 import io.cutline.server.rest.SqlEndpoint;
 import io.cutline.server.rest.UserEndpoints;
+import io.cutline.server.security.AuditLog;
 import io.cutline.server.security.Credentials;
+import io.cutline.server.security.Directory;
 import io.cutline.server.security.Security;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.session.SqlService;
 import io.cutline.view.ViewEngine;
 import io.cutline.view.ViewSettings;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
-import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
-import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
-import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
-import io.micrometer.core.instrument.binder.system.UptimeMetrics;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -63,8 +62,20 @@ public final class Node implements AutoCloseable {
     public static final Duration TIME_TO_CLOSE =
             TIME_TO_ANSWER.plus(ClusterNode.TIME_TO_LEAVE).plusSeconds(1);
 
+<<<<<<< HEAD
     private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final ThreadScheduler cutThread = new ThreadScheduler("cuts", BootClock::nanoTime);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
+=======
+    /** As old as a cut may be for a session that has not said otherwise. */
+    private static final Duration STALE_CUT = Duration.ofSeconds(30);
+
+    private final Metrics metrics = new Metrics();
+    private final MeterRegistry meters = metrics.registry();
+    private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private final ThreadScheduler queryThread = new ThreadScheduler("queries");
     private final Ports ports = new Ports();
     private final NodeConfig config;
@@ -73,9 +84,14 @@ public final class Node implements AutoCloseable {
     private final QueryEngine engine;
     private final SqlService sessions;
     private final WarmUp warmUp;
+    private final AuditLog audit;
+    private volatile boolean stopping;
 
     private Node(NodeConfig config) throws IOException {
         this.config = config;
+        audit = NodeSetting.AUDIT.choice().equals("off")
+                ? AuditLog.OFF
+                : AuditLog.in(config.data().resolve("audit"), config.name(), NodeSetting.AUDIT_FILE_SIZE.value());
         cluster = ClusterNode.start(config, meters);
         cuts = new CutService(
                 cluster.detours(),
@@ -95,7 +111,8 @@ public final class Node implements AutoCloseable {
                 config.data().resolve("spill"));
         engine = new QueryEngine(host, EngineSettings.fromSystem(), cluster.memory(), cluster.cpu(), meters);
         var views = new ViewEngine(engine, host, ViewSettings.in(cluster.memory()), cuts::keep, meters);
-        sessions = new SqlService(cluster.catalog(), cuts, views, queryThread, InstantSource.system());
+        sessions =
+                new SqlService(cluster.catalog(), cuts, views, cluster.detours(), queryThread, InstantSource.system());
         warmUp = new WarmUp(sessions, config.data().resolve("queries"));
     }
 
@@ -125,9 +142,11 @@ public final class Node implements AutoCloseable {
     /** Stops from the top down, so that nothing is used after it has closed. */
     @Override
     public void close() {
+        stopping = true;
         LOG.info("stopping");
         ports.drain(TIME_TO_ANSWER);
         ports.close();
+        audit.close();
         warmUp.close();
         engine.close();
         cutThread.close();
@@ -141,21 +160,36 @@ public final class Node implements AutoCloseable {
         Optional<Security> security = credentials.isPresent()
                 ? Optional.of(credentials.get().forClients(cluster.catalog(), cluster.logins()))
                 : Optional.empty();
+        Optional<Directory> directory = security.map(secured -> new Directory(secured.users(), cluster.admin()));
         cuts.start();
         warmUp.run(cluster, config.seeds());
         Budget bodies = new Budget(cluster.memory().child(MemoryUse.HTTP_REQUESTS));
+<<<<<<< HEAD
         Budget longMessages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
         // Beside the pool, so that short statements still get in when that is full.
         Budget shortMessages = new Budget(NodeSetting.MEMORY.value() / 8);
         measure();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        Budget messages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
+        measure();
+=======
+        Budget messages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
+        measure(credentials);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         ports.listen(
                 sql,
+<<<<<<< HEAD
                 new PgProtocol(clientSessions(), shortMessages, longMessages, meters, security),
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                new PgProtocol(clientSessions(), messages, meters, security),
+=======
+                new PgProtocol(clientSessions(directory), messages, meters, security, audit),
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 Thread.ofVirtual().name("sql-", 0).factory());
         // Virtual threads are never preempted, so a few busy queries could hold up writes that shared their carriers.
         ports.listen(
                 http,
-                new HttpProtocol(routes(security), bodies, meters, authenticator(http, security)),
+                new HttpProtocol(routes(directory), bodies, meters, authenticator(http, security), audit),
                 Thread.ofPlatform().name("http-", 0).daemon().factory());
         LOG.info(
                 "{} listens: http {}, sql {}, transport {}",
@@ -165,9 +199,26 @@ public final class Node implements AutoCloseable {
                 config.transport());
     }
 
-    private Sessions clientSessions() {
+    private boolean takesDocuments() {
+        return !stopping && cluster.isInTouch();
+    }
+
+    /** One index in trouble does not count against the node, or a balancer would take every node away from the other indices. */
+    private boolean takesQueries() {
+        List<IndexInfo> open = cluster.catalog().state().indices().values().stream()
+                .filter(IndexInfo::open)
+                .toList();
+        return takesDocuments()
+                && config.traits().coordinates()
+                && (open.isEmpty()
+                        || open.stream()
+                                .flatMap(index -> cuts.standingOf(index).newest().stream())
+                                .anyMatch(age -> age.millis() < STALE_CUT.toMillis()));
+    }
+
+    private Sessions clientSessions(Optional<Directory> directory) {
         if (config.traits().coordinates()) {
-            return sessions;
+            return directory.map(sessions::with).orElse(sessions);
         }
         return (_, _) -> {
             throw ErrorCode.UNAVAILABLE.error(
@@ -186,35 +237,40 @@ public final class Node implements AutoCloseable {
         return new Authenticator.Open();
     }
 
-    private Router routes(Optional<Security> security) {
+    private Router routes(Optional<Directory> directory) {
         Router router = new Router();
-        security.ifPresent(secured -> new UserEndpoints(secured.users(), cluster.admin()).addTo(router));
+        directory.ifPresent(secured -> new UserEndpoints(secured).addTo(router));
+        new ReadyEndpoints(this::takesQueries, this::takesDocuments).addTo(router);
         new ClusterEndpoints(config.name(), cluster::clusterId, cluster::found, cluster.admin()).addTo(router);
         new CatEndpoints(cluster.admin()).addTo(router);
         new IndexEndpoints(cluster.documents(), cluster.admin()).addTo(router);
-        new DocumentEndpoints(cluster.catalog(), cluster.documents(), cuts).addTo(router);
-        new BulkEndpoint(cluster.documents(), cuts).addTo(router);
+        new AliasEndpoints(cluster.catalog(), cluster.admin()).addTo(router);
+        new DocumentEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), cuts).addTo(router);
+        new BulkEndpoint(cluster.documents(), cluster.admin(), cuts, meters).addTo(router);
         new ConsoleEndpoints(config.name(), cuts::ageMillis).addTo(router);
-        new SqlEndpoint(clientSessions()).addTo(router);
-        new QueryEndpoints(sessions.activity()).addTo(router);
-        router.needing(Right.READ)
+        new SqlEndpoint(clientSessions(directory)).addTo(router);
+        new QueryEndpoints(sessions.activity(), sessions.everywhere()).addTo(router);
+        router.needing(Right.MONITOR)
                 .add(
                         "GET",
                         "/metrics",
-                        _ -> new Reply.Text("text/plain; version=0.0.4; charset=UTF-8", meters.scrape()));
+                        _ -> new Reply.Text("text/plain; version=0.0.4; charset=UTF-8", metrics.scrape()));
         return router;
     }
 
-    private void measure() {
-        List.of(
-                        new JvmMemoryMetrics(),
-                        new JvmGcMetrics(),
-                        new JvmThreadMetrics(),
-                        new ProcessorMetrics(),
-                        new FileDescriptorMetrics(),
-                        new UptimeMetrics(),
-                        sessions.activity())
-                .forEach(binder -> binder.bindTo(meters));
+    private void measure(Optional<Credentials> credentials) {
+        metrics.watch(config, cluster);
+        sessions.activity().bindTo(meters);
+        Gauge.builder(
+                        "cutline.ready",
+                        () -> (config.traits().coordinates() ? takesQueries() : takesDocuments()) ? 1 : 0)
+                .register(meters);
+        FunctionCounter.builder("cutline.audit.lines.lost", audit, log -> (double) log.lostLines())
+                .register(meters);
+        credentials
+                .map(given -> given.certificate().getNotAfter().toInstant())
+                .ifPresent(end -> Gauge.builder("cutline.certificate.expiry.timestamp.seconds", end::getEpochSecond)
+                        .register(meters));
         Gauge.builder("cutline.cut.age.seconds", () -> cuts.ageMillis() / 1000).register(meters);
         Gauge.builder("cutline.cut.leases", cuts::leases).register(meters);
     }

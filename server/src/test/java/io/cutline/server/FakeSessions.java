@@ -182,10 +182,22 @@ public final class FakeSessions implements Sessions {
         }
 
         @Override
+<<<<<<< HEAD
         public void beginImplicit() {}
 
         @Override
         public void endImplicit() {}
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+        public Subtransaction subtransaction() {
+            return () -> status == Status.FAILED;
+        }
+
+        @Override
+        public int processId() {
+            return 1;
+        }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
         @Override
         public void fail() {

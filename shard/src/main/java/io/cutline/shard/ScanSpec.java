@@ -5,6 +5,7 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.wire.Added;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
  * @param terms and whose values are in every one of these lists
  * @param bloomPredicates and pass every one of these
  * @param since present for a scan of {@link #changes}
+ * @param share present if only about this share of the rows is wanted, picked at random. For a scan with no filter and no list
  */
 public record ScanSpec(
         List<Column> columns,
@@ -25,7 +27,24 @@ public record ScanSpec(
         List<Terms> terms,
         List<BloomPredicate> bloomPredicates,
         List<Integer> output,
-        Optional<Since> since) {
+        Optional<Since> since,
+        @Added(tag = 0, skippable = true) Optional<Double> share) {
+    public ScanSpec(
+            List<Column> columns,
+            Expr filter,
+            List<Terms> terms,
+            List<BloomPredicate> bloomPredicates,
+            List<Integer> output,
+            Optional<Since> since) {
+        this(columns, filter, terms, bloomPredicates, output, since, Optional.empty());
+    }
+
+    /** Each row is given with this chance, whatever its neighbours are. It costs by the rows that it gives. */
+    public static ScanSpec sample(List<Column> columns, double share) {
+        List<Integer> all = IntStream.range(0, columns.size()).boxed().toList();
+        return new ScanSpec(columns, Expr.TRUE, List.of(), List.of(), all, Optional.empty(), Optional.of(share));
+    }
+
     /**
      * Every row that a reader sees and one at an earlier number did not, and the other way round. After the columns comes a
      * bigint: 1 for a row that appeared, and -1 for one that vanished. It fails with CUT_UNAVAILABLE if the earlier number has expired.
@@ -60,12 +79,16 @@ public record ScanSpec(
                 .orElse(0);
     }
 
+    public ScanSpec withFilter(Expr other) {
+        return new ScanSpec(columns, other, terms, bloomPredicates, output, since);
+    }
+
     public ScanSpec withTerms(List<Terms> others) {
-        return new ScanSpec(columns, filter, others, bloomPredicates, output, since);
+        return new ScanSpec(columns, filter, others, bloomPredicates, output, since, share);
     }
 
     public ScanSpec withBloomPredicates(List<BloomPredicate> others) {
-        return new ScanSpec(columns, filter, terms, others, output, since);
+        return new ScanSpec(columns, filter, terms, others, output, since, share);
     }
 
     /** A sequence number for each shard of the index. */
@@ -77,8 +100,17 @@ public record ScanSpec(
     /**
      * @param values distinct, of the column's type, none of them NULL, and no more than the index's {@code max_terms_count}
      * @param givesPlaces for text only, and one list at most: the output has each row's place in the list instead of its value
+     * @param oneRowEach once a row has been given for a value, its other rows may be left out
      */
-    public record Terms(int column, Vector values, boolean givesPlaces) {
+    public record Terms(
+            int column,
+            Vector values,
+            boolean givesPlaces,
+            @Added(tag = 0, skippable = true) boolean oneRowEach) {
+        public Terms(int column, Vector values, boolean givesPlaces) {
+            this(column, values, givesPlaces, false);
+        }
+
         public Terms(int column, Vector values) {
             this(column, values, false);
         }

@@ -66,6 +66,8 @@ public interface Scanner {
     enum Sharing {
         /** Each shard is read by itself. */
         NONE,
+        /** The same, at many times the cost that it will have once this node has built a projection. Another replica may have one. */
+        NONE_YET,
         /** Each key is looked up once for a replication group, or for several. */
         GROUP,
         /** Each key is looked up once among the rows of all the node's shards, whichever are read. */

@@ -1,6 +1,11 @@
 package io.cutline.shard;
 
+<<<<<<< HEAD
 import io.cutline.core.data.Mapping;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.shard.column.Dictionaries;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -32,6 +37,8 @@ public interface ShardStore extends AutoCloseable {
      * @throws io.cutline.core.CutlineException TOO_MANY_TERMS if a list is longer than the index allows
      */
     Scanner scanner(UUID index, ScanSpec spec);
+
+    Dictionaries dictionaries();
 
     @Override
     void close();

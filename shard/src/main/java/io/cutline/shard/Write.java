@@ -1,27 +1,62 @@
 package io.cutline.shard;
 
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
+import java.util.List;
 import java.util.Optional;
 
 /** One change to one document. Sources are the client's JSON, unparsed. */
 public sealed interface Write {
     String id();
 
+    /** The documents, or parts of one, that it carries. */
+    default List<byte[]> sources() {
+        return switch (this) {
+            case Index index -> List.of(index.source());
+            case Create create -> List.of(create.source());
+            case Update update ->
+                update.upsert().map(upsert -> List.of(update.doc(), upsert)).orElseGet(() -> List.of(update.doc()));
+            case Delete _ -> List.of();
+        };
+    }
+
     /** Replaces the document, or adds it. */
     @Tag(0)
-    record Index(String id, byte[] source, Optional<Expected> expected) implements Write {}
+    record Index(
+            String id,
+            byte[] source,
+            Optional<Expected> expected,
+            @Added(tag = 1) Optional<External> external) implements Write {
+        public Index(String id, byte[] source, Optional<Expected> expected) {
+            this(id, source, expected, Optional.empty());
+        }
+    }
 
-    /** Adds the document, unless one has this id. */
+    /** Adds the document, unless one has this id. With an external version, a remembered delete stops it too. */
     @Tag(1)
-    record Create(String id, byte[] source) implements Write {}
+    record Create(String id, byte[] source, @Added(tag = 1) Optional<External> external) implements Write {
+        public Create(String id, byte[] source) {
+            this(id, source, Optional.empty());
+        }
+    }
 
     /** Merges {@code doc} into the document. If there is none, adds {@code upsert} or fails. */
     @Tag(2)
     record Update(String id, byte[] doc, Optional<byte[]> upsert, Optional<Expected> expected) implements Write {}
 
     @Tag(3)
-    record Delete(String id, Optional<Expected> expected) implements Write {}
+    record Delete(
+            String id,
+            Optional<Expected> expected,
+            @Added(tag = 1) Optional<External> external) implements Write {
+        public Delete(String id, Optional<Expected> expected) {
+            this(id, expected, Optional.empty());
+        }
+    }
 
     /** {@code if_seq_no} and {@code if_primary_term}. */
     record Expected(long seqNo, long term) {}
+
+    /** The version that the client gives the write. It must be above that of the document or of its remembered delete, or may equal it. */
+    record External(long version, boolean orEqual) {}
 }

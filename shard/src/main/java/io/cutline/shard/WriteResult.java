@@ -4,7 +4,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Tag;
 import java.util.Optional;
 
-/** What became of one write. Only {@link Applied} took a sequence number. */
+/** What became of one write. Only {@link Applied} changed a document. */
 public sealed interface WriteResult {
     enum Effect {
         @Tag(0)
@@ -18,7 +18,7 @@ public sealed interface WriteResult {
     @Tag(0)
     record Applied(Effect effect, Version version) implements WriteResult {}
 
-    /** A delete found no document. It names the earlier delete, if that is still remembered. */
+    /** A delete found no document. It names the delete that is remembered, if any: an earlier one, or itself. */
     @Tag(1)
     record NothingToDelete(Optional<Version> deleted) implements WriteResult {}
 

@@ -72,6 +72,18 @@ public interface Session extends AutoCloseable {
 
     Status status();
 
+    /** A transaction, or the part of one that follows a savepoint. */
+    interface Subtransaction {
+        /** Once it is true, the cursors that were opened in it must be closed. */
+        boolean isRolledBack();
+    }
+
+    /** The one that a statement would now run in. */
+    Subtransaction subtransaction();
+
+    /** The value of {@code pg_backend_pid()}. */
+    int processId();
+
     /** The id of the oldest cut that the next statement may read, given what this connection has read already. */
     long leastCut();
 

@@ -1,6 +1,7 @@
 package io.cutline.tools;
 
 import io.cutline.tools.files.BackupCommand;
+import io.cutline.tools.files.ImportCommand;
 import io.cutline.tools.files.LoadCommand;
 import io.cutline.tools.files.RestoreCommand;
 import io.cutline.tools.util.Commands;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Option;
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
         sortOptions = false,
-        subcommands = {LoadCommand.class, BackupCommand.class, RestoreCommand.class})
+        subcommands = {LoadCommand.class, ImportCommand.class, BackupCommand.class, RestoreCommand.class})
 public final class Main {
     @Option(
             names = {"-h", "--help"},

@@ -43,9 +43,6 @@ final class ViewEntry {
     /** What patches have saved counts up to this many ordinary runs. A view that has lost as much is dropped. */
     private static final int CREDIT_IN_RUNS = 8;
 
-    /** A patch that came too late for its asker counts as losing this many, so a view goes if more than one in five do. */
-    private static final int LATE_IN_RUNS = 4;
-
     /** A query may stop early where a view cannot, so a build or a patch gets only this long and the time of some ordinary runs. */
     private static final Duration LEAST_TIME = Duration.ofSeconds(3);
 
@@ -194,7 +191,8 @@ final class ViewEntry {
                 Effort.under(work::checkpoint, () -> old.answer().advance(work));
             }
             kept = new Kept(old.answer(), old.memory(), repeat.query().cut().id(), numbers);
-            settle(reply.isDone() ? -LATE_IN_RUNS * run - work.cost() : run - work.cost(), run);
+            // A patch that came too late counts as losing a run, so a view goes if about half of them do.
+            settle((reply.isDone() ? -run : run) - work.cost(), run);
             return answered(
                     work,
                     same ? Execution.Reuse.UNCHANGED : Execution.Reuse.PATCHED,

@@ -76,7 +76,7 @@ final class ViewOwner {
         if (!settings.eager()) {
             Scheduler.Timer limit = clock.schedule(
                     repeat.patience(),
-                    () -> reply.complete(new ViewRequest.Declined("patching its answer takes longer than running it")));
+                    () -> reply.complete(new ViewRequest.Declined("patching its answer takes too long to wait for")));
             reply.whenComplete((_, _) -> limit.cancel());
         }
         engine.cpu().start(new Task(Priority.NORMAL), () -> answer(repeat, reply, transit));

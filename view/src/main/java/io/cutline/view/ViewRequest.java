@@ -26,9 +26,9 @@ public record ViewRequest(Engine.Query query, Run last) {
      */
     public record Run(long cost, long tookNanos, long writes) {}
 
-    /** How long the asker should wait for a patch: about as long as its query takes without one. */
+    /** How long the asker waits for a patch. If none comes, that is all that the cache has cost it. */
     Duration patience() {
-        return Duration.ofMillis(2).plusNanos(last.tookNanos());
+        return Duration.ofMillis(2).plusNanos(last.tookNanos() / 5);
     }
 
     public sealed interface Reply {}

@@ -25,4 +25,27 @@ class RecentRunsTest {
         runs.noteAnswer(1, 50 * MILLISECOND, 90 * SECOND);
         assertThat(runs.last(1)).isEmpty();
     }
+
+    @Test
+    void aLightQueryIsWorthAViewOnlyOnceItsIndicesHaveBeenQuietForASecond() {
+        RecentRuns runs = new RecentRuns();
+        var light = new ViewRequest.Run(MILLISECOND, 5 * MILLISECOND, 7);
+        runs.note(1, light, 0);
+        assertThat(runs.lastIfWorthAView(1, 7, SECOND / 2)).isEmpty();
+        runs.note(1, light, SECOND / 2);
+        assertThat(runs.lastIfWorthAView(1, 7, SECOND)).contains(light);
+        assertThat(runs.lastIfWorthAView(1, 8, SECOND)).isEmpty();
+    }
+
+    @Test
+    void oneSlowRunDoesNotMakeItHeavyButSeveralDo() {
+        RecentRuns runs = new RecentRuns();
+        runs.note(1, new ViewRequest.Run(MILLISECOND, 5 * MILLISECOND, 0), 0);
+        var slow = new ViewRequest.Run(MILLISECOND, SECOND, 1);
+        runs.note(1, slow, 0);
+        assertThat(runs.lastIfWorthAView(1, 2, 0)).isEmpty();
+        runs.note(1, slow, 0);
+        runs.note(1, slow, 0);
+        assertThat(runs.lastIfWorthAView(1, 2, 0)).isPresent();
+    }
 }

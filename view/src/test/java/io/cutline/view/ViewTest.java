@@ -24,7 +24,12 @@ import io.cutline.exec.task.ScanRequest;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.Write;
 import java.io.IOException;
+<<<<<<< HEAD
 import java.lang.ref.WeakReference;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import java.io.UncheckedIOException;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -367,6 +372,28 @@ class ViewTest {
             assertThat(ask(Plans.count(Plans.scan("orders", 0))).reuse()).isEqualTo(Reuse.NONE);
         }
         assertThat(cluster.viewBytes()).isZero();
+    }
+
+    @Test
+    void aLightQueryOverChangingRowsDoesNotEvenAskForAView() throws IOException {
+        start(new ViewSettings(1 << 30, 4, false));
+        ask(COUNT);
+        AtomicInteger id = new AtomicInteger(2000);
+        // Several in a row, since a query that has a view is also run without it now and then, to time it.
+        await().atMost(PATIENCE)
+                .until(() -> IntStream.range(0, 5).noneMatch(_ -> asksAfterAWrite(id.getAndIncrement())));
+    }
+
+    private boolean asksAfterAWrite(int id) {
+        try {
+            put("orders", id, "s1", 1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        try (Execution again = cluster.repeat(ASKER, COUNT, List.of(), cluster.cut())) {
+            TestCluster.rows(again);
+            return again.analysis().stream().anyMatch(line -> line.matches("(Reuse|No reuse) on .*"));
+        }
     }
 
     /** The query needs only the last few orders, and its kept answer a count of ten billion pairs. */

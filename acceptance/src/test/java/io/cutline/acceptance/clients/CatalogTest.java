@@ -3,14 +3,19 @@ package io.cutline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.harness.local.LocalCluster;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -49,6 +54,35 @@ class CatalogTest {
                 .containsExactly("information_schema", "pg_catalog", "public");
         assertThat(rows(about.getCatalogs(), "TABLE_CAT")).containsExactly("cutline");
         assertThat(rows(about.getPrimaryKeys(null, null, "parts"))).isEmpty();
+    }
+
+    /** Each call that the driver implements, once about everything and once about one table. */
+    @Test
+    void everyCallOfJdbcMetadataIsAnswered() throws Exception {
+        List<String> failures = new ArrayList<>();
+        int listings = 0;
+        for (Method method : DatabaseMetaData.class.getDeclaredMethods()) {
+            for (String name : List.of("%", "parts")) {
+                Class<?>[] types = method.getParameterTypes();
+                Map<Class<?>, Object> values = Map.of(int.class, 0, boolean.class, false, String.class, name);
+                // A catalog and a schema come before each table.
+                Object[] arguments = IntStream.range(0, types.length)
+                        .mapToObj(i -> types[i] == String.class && i % 3 < 2 ? null : values.get(types[i]))
+                        .toArray();
+                try {
+                    if (method.invoke(connection.getMetaData(), arguments) instanceof ResultSet result) {
+                        rows(result);
+                        listings++;
+                    }
+                } catch (InvocationTargetException e) {
+                    if (!(e.getCause() instanceof SQLFeatureNotSupportedException)) {
+                        failures.add(method.getName() + ": " + e.getCause());
+                    }
+                }
+            }
+        }
+        assertThat(failures).isEmpty();
+        assertThat(listings).isGreaterThanOrEqualTo(2 * 22);
     }
 
     @Test

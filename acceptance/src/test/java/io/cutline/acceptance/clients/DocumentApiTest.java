@@ -163,13 +163,21 @@ class DocumentApiTest {
             PUT    | /refused                   | {"mappings": {"properties": {"_id": {"type": "keyword"}}}}
             PUT    | /refused                   | {"mappings":
             PUT    | /docs/_mapping             | {"properties": {"n": {"type": "keyword"}}}
-            PUT    | /docs/_mapping             | {"dynamic": true}
-            PUT    | /refused                   | {"mappings": {"dynamic": "strict"}}
-            PUT    | /refused                   | {"mappings": {"properties": {"a": {"dynamic": "true", "properties": {}}}}}
+            PUT    | /docs/_mapping             | {"dynamic": "runtime"}
+            PUT    | /refused                   | {"mappings": {"dynamic_templates": [{"all": {"match": "*"}}]}}
+            PUT    | /refused                   | {"mappings": {"properties": {"a": {"type": "date", "format": "week_date"}}}}
+            PUT    | /refused                   | {"mappings": {"properties": {"a": {"type": "long", "null_value": "none"}}}}
+            PUT    | /refused                   | {"mappings": {"properties": {"a": {"type": "keyword", "normalizer": "lowercase"}}}}
+            PUT    | /refused                   | {"mappings": {"properties": {"a": {"type": "scaled_float"}}}}
+            PUT    | /refused                   | {"settings": {"analysis": {"analyzer": {"default": {"type": "german"}}}}}
+            PUT    | /refused                   | {"aliases": {"some": {"filter": {"term": {"a": 1}}}}}
+            PUT    | /refused                   | {"aliases": {"docs": {}}}
+            PUT    | /docs/_mapping             | {"properties": {"tag": {"type": "keyword", "ignore_above": 5}}}
+            PUT    | /docs/_doc/bad?version=3   | {}
             PUT    | /docs/_doc/bad             | ''
             PUT    | /docs/_doc/bad             | [1]
             PUT    | /docs/_doc/bad             | {"n": 1} trailing
-            PUT    | /docs/_doc/bad?routing=r   | {}
+            PUT    | /docs/_doc/bad?pipeline=p  | {}
             PUT    | /docs/_doc/bad?refresh=yes | {}
             POST   | /docs/_count               | {"query": {"term": {"n": 1}}}
             GET    | /docs/_count?q=n:1         | ''

@@ -109,6 +109,13 @@ class LauncherTest {
                 .containsPattern("cutline.spill_above +50331648 +default");
     }
 
+    @Test
+    void aNodeWithALongCommandLineIsStillFound() throws IOException {
+        cutline("cluster", "stop", dir).require();
+        startWith("-Dpadding=" + "x".repeat(5000)).require();
+        assertThat(cutline("cluster", "status", dir).output()).contains("running, pid");
+    }
+
     private Program startWith(String flag) throws IOException {
         String launcher = Program.HOME.resolve("bin/cutline").toString();
         return Program.run(Map.of("CUTLINE_JAVA_OPTS", flag), launcher, "cluster", "start", dir);

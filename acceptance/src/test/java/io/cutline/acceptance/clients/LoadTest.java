@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,6 +15,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@code bin/cutline load}, as a user runs it. */
 @ExtendWith(SharedCluster.class)
 class LoadTest {
+    private static final String LAUNCHER = Program.HOME.resolve("bin/cutline").toString();
+
     private final LocalCluster cluster;
 
     @TempDir
@@ -101,6 +109,7 @@ class LoadTest {
         assertThat(rows("SELECT count(*), count(DISTINCT n) FROM numbers")).hasToString("[[12000,6000]]");
     }
 
+<<<<<<< HEAD
     /** As when the node that creates the index dies, and the others say 503 until its groups have been replaced. */
     @Test
     void theStepsAroundTheRowsAreRepeatedToo() throws IOException {
@@ -180,6 +189,88 @@ class LoadTest {
             other.kill(0);
             assertThat(load("split", file, both).require()).contains("Created split", "1 rows loaded");
         }
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    @Test
+    void aGzippedJsonArrayKeepsItsDigits() throws IOException {
+        Path file = Files.write(dir.resolve("films.json.gz"), gzip("""
+                [
+                  {"title": "é", "gross": 9007199254740993, "by": {"name": "a"}, "score": 1.50},
+                  7,
+                  {"title": "b",
+                   "gross": null}
+                ]"""));
+        assertThat(load("films", file, cluster.node(0).http()).output())
+                .contains("line 2: not a JSON object", "2 rows loaded, 0 there already, 1 rejected");
+        assertThat(rows("SELECT *, _source LIKE '%1.50}' FROM films ORDER BY 1"))
+                .isEqualTo(Json.parse("""
+                [["b", null, null, null, false], ["é", 9007199254740993, "a", 1.5, true]]"""));
+    }
+
+    @Test
+    void parquetKeepsItsTypes() throws IOException, SQLException {
+        Path file = dir.resolve("trips[1].parquet");
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+                var statement = duck.createStatement()) {
+            statement.execute("""
+                    COPY (SELECT i::int AS n, '2024-01-01' AS code, NULL::double AS nothing, 1.25::decimal(5, 2) AS fare, date '2024-02-29' AS day,
+                                 timestamp '2024-03-31 02:30:00.25' AS local, timestamptz '2024-01-01 01:00+01' AS instant, [1, 2] AS stops,
+                                 {'name': 'x', 'born': date '2000-01-01'} AS driver
+                          FROM range(12000) AS r(i)) TO '%s' (FORMAT parquet, ROW_GROUP_SIZE 4096)""".formatted(file));
+        }
+        String command = "TZ=Europe/Berlin \"$0\" load trips \"$1\" --http "
+                + cluster.node(0).http();
+        assertThat(Program.run(Map.of(), "sh", "-c", command, LAUNCHER, file.toString())
+                        .require())
+                .contains("12,000 rows loaded");
+        assertThat(
+                        rows(
+                                "SELECT n, code, nothing, fare, day, local, instant, \"driver.name\", \"driver.born\" FROM trips WHERE n = 11999"))
+                .isEqualTo(Json.parse("""
+                [[11999, "2024-01-01", null, 1.25, "2024-02-29T00:00:00Z", "2024-03-31T02:30:00.250Z", "2024-01-01T00:00:00Z", "x", "2000-01-01T00:00:00Z"]]"""));
+    }
+
+    @Test
+    void whatIsPipedInIsLoadedOnce() throws IOException {
+        String command = "printf 'a,b\\n1,x\\n2,y\\n' | gzip -n | \"$0\" load piped - --delimiter , --http "
+                + cluster.node(0).http();
+        assertThat(Program.run(Map.of(), "sh", "-c", command, LAUNCHER).require())
+                .contains("2 rows loaded");
+        assertThat(Program.run(Map.of(), "sh", "-c", command, LAUNCHER).require())
+                .contains("0 rows loaded, 2 there already");
+        assertThat(rows("SELECT * FROM piped ORDER BY 1")).hasToString("[[1,\"x\"],[2,\"y\"]]");
+    }
+
+    /** Each fault lies beyond the rows from which a mapping is guessed. */
+    @Test
+    void aFileThatCannotBeReadLeavesNoIndex() throws IOException {
+        byte[] whole = gzip("{\"n\": 1}\n".repeat(500_000));
+        Map<String, byte[]> files = Map.of(
+                "cut.json.gz", Arrays.copyOf(whole, whole.length - 100),
+                "cut.json", ("[" + "{\"n\": 1},\n".repeat(11_000)).getBytes(StandardCharsets.UTF_8),
+                "quote.csv", ("n\n" + "1\n".repeat(11_000) + "\"2\n").getBytes(StandardCharsets.UTF_8),
+                "prose.txt", "{\"n\": 1}\nDear reader,\nthis is no data.\n".getBytes(StandardCharsets.UTF_8),
+                "cut.parquet", "PAR1 and no more".getBytes(StandardCharsets.UTF_8));
+        for (var file : files.entrySet()) {
+            Program run = load(
+                    "unread",
+                    Files.write(dir.resolve(file.getKey()), file.getValue()),
+                    cluster.node(0).http());
+            assertThat(cluster.rest(0).get("/unread").status())
+                    .as(file.getKey())
+                    .isEqualTo(404);
+            assertThat(run.output()).contains(file.getKey(), "nothing was loaded");
+            assertThat(run.exitCode()).isEqualTo(4);
+        }
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+        return bytes.toByteArray();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** Applies the first bulk and hangs up, applies the second and says 503, and refuses the third. */
@@ -212,8 +303,7 @@ class LoadTest {
     }
 
     private static Program load(String index, Path file, String http, String... options) throws IOException {
-        Stream<String> command = Stream.of(
-                Program.HOME.resolve("bin/cutline").toString(), "load", index, file.toString(), "--http", http);
+        Stream<String> command = Stream.of(LAUNCHER, "load", index, file.toString(), "--http", http);
         return Program.run(Map.of(), Stream.concat(command, Stream.of(options)).toArray(String[]::new));
     }
 }

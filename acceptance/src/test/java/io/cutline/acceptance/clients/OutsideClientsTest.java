@@ -7,6 +7,7 @@ import io.cutline.harness.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,38 @@ class OutsideClientsTest {
                         "added|timestamp without time zone|||\nactive|boolean|||\n",
                         "Name|Owner\npublic|cutline\n(1 row)",
                         "cutline|cutline|UTF8|C|C|");
+    }
+
+    @Test
+    void psqlListsEverythingElse() throws IOException {
+        needs(Program.isInstalled("psql"), "psql");
+        List<String> command = new ArrayList<>(List.of("psql", "-XA"));
+        for (String listing : List.of(
+                "dt+",
+                "d+ makers",
+                "du",
+                "l+",
+                "dn+",
+                "di",
+                "dv",
+                "dm",
+                "ds",
+                "dE",
+                "df+",
+                "dx",
+                "dp",
+                "dT",
+                "dD",
+                "db")) {
+            command.add("--command=\\" + listing);
+        }
+        assertThat(Program.run(environment, command.toArray(String[]::new)).require())
+                .doesNotContain("ERROR")
+                .containsSubsequence(
+                        "public|parts|table|cutline|permanent|heap||\n",
+                        "country|text||||plain",
+                        "List of roles",
+                        "cutline|");
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ import io.cutline.server.security.Authority;
 import io.cutline.server.security.Credentials;
 import io.cutline.server.security.FirstUser;
 import io.cutline.server.security.Verifier;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -89,7 +90,10 @@ class PeerTlsTest {
 
     private NettyTransport listen(Optional<PeerTls> tls) throws IOException {
         var transport = new NettyTransport(
-                "n" + transports.size(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls);
+                "n" + transports.size(),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                tls,
+                new SimpleMeterRegistry());
         transports.add(transport);
         transport.serve(ECHO, (_, text) -> {
             served.incrementAndGet();

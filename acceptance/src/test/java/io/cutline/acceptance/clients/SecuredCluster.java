@@ -23,7 +23,13 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
+<<<<<<< HEAD
 /** Two nodes unless it is told otherwise, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+/** Two nodes, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
+=======
+/** Nodes, two unless a test says otherwise, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 final class SecuredCluster implements AutoCloseable {
     static final String SECRET = "eyes-only";
 
@@ -48,13 +54,27 @@ final class SecuredCluster implements AutoCloseable {
     }
 
     SecuredCluster() throws IOException {
+<<<<<<< HEAD
         this(2);
     }
 
     SecuredCluster(int size) throws IOException {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+        this(LocalCluster.ofNodes(2));
+    }
+
+    SecuredCluster(LocalCluster.Builder builder) throws IOException {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         cutline(environment, "security", "--dir=" + folder, "localhost").require();
         http = HttpClient.newBuilder().sslContext(admin.tls()).build();
+<<<<<<< HEAD
         nodes = LocalCluster.ofNodes(size).heap("512m").environment(environment).start();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        nodes = LocalCluster.ofNodes(2).heap("512m").environment(environment).start();
+=======
+        nodes = builder.heap("512m").environment(environment).start();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         for (String index : List.of("sales", "payroll")) {
             send(admin, "PUT /" + index, "{'mappings': {'properties': {'" + index + "_note': {'type': 'keyword'}}}}")
                     .require();
@@ -103,15 +123,16 @@ final class SecuredCluster implements AutoCloseable {
         return send(nodes.node(0).http(), login, request, body);
     }
 
-    /** The request is a method and a path, and the body is JSON with single quotes. */
+    /** The request is a method and a path, and the body is JSON with single quotes. A null login sends none. */
     Response send(String address, Login login, String request, String body) {
         String[] parts = request.split(" ", 2);
-        HttpRequest made = HttpRequest.newBuilder(URI.create("https://" + address + parts[1]))
-                .header("Authorization", login.authorization())
-                .method(parts[0], HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
-                .build();
-        HttpResponse<String> response =
-                http.sendAsync(made, HttpResponse.BodyHandlers.ofString()).join();
+        HttpRequest.Builder made = HttpRequest.newBuilder(URI.create("https://" + address + parts[1]))
+                .method(parts[0], HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+        if (login != null) {
+            made.header("Authorization", login.authorization());
+        }
+        HttpResponse<String> response = http.sendAsync(made.build(), HttpResponse.BodyHandlers.ofString())
+                .join();
         return new Response(response.statusCode(), response.body());
     }
 

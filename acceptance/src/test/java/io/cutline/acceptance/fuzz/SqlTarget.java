@@ -4,17 +4,22 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.rpc.Transport;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Admission;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
+import io.cutline.sql.parse.Query;
 import io.cutline.sql.session.SqlService;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +43,23 @@ final class SqlTarget implements Target, Catalog {
                                     IndexSettings.DEFAULT,
                                     Victim.MAPPING,
                                     List.of()))));
-    private final Sessions sessions =
-            new SqlService(this, null, new MemoryOnly(), new ThreadScheduler("sql"), InstantSource.system());
+    private final Sessions sessions = new SqlService(
+            this, null, new MemoryOnly(), new NoPeers(), new ThreadScheduler("sql"), InstantSource.system());
+
+    private static final class NoPeers implements Transport {
+        @Override
+        public String self() {
+            return "node";
+        }
+
+        @Override
+        public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("nobody answers"));
+        }
+
+        @Override
+        public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {}
+    }
 
     private static final class MemoryOnly implements Engine {
         private final MemoryPool pool = MemoryPool.withLimits(Map.of());

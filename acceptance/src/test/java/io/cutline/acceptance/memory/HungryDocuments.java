@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Random bulks for a few ids, whose documents cost far more to parse, index or update than their size suggests. */
-record HungryDocuments(RandomGenerator random) {
+record HungryDocuments(RandomGenerator random, String index) {
     private static final int IDS = 6;
     private static final int[] SIZES = {100_000, 2_000_000, 15_000_000};
 
@@ -47,7 +47,7 @@ record HungryDocuments(RandomGenerator random) {
     }
 
     private String action(String name) {
-        return "{\"" + name + "\":{\"_index\":\"changing\",\"_id\":\"" + random.nextInt(IDS) + "\"}}\n";
+        return "{\"" + name + "\":{\"_index\":\"" + index + "\",\"_id\":\"" + random.nextInt(IDS) + "\"}}\n";
     }
 
     private String document(int bytes) {

@@ -61,6 +61,7 @@ record HungryStatements(RandomGenerator random) {
         };
     }
 
+<<<<<<< HEAD
     /** What keeps the documents of {@code changing} after their flush: a slow scan, or the projection that look-ups bring about. */
     String nextOnChanges() {
         return pick(
@@ -85,6 +86,125 @@ record HungryStatements(RandomGenerator random) {
                 "SELECT count(DISTINCT (n + 1) * 1e131000) FROM tiny",
                 "SELECT n FROM tiny ORDER BY " + list(90_000, i -> "n + " + i),
                 "SELECT " + "(".repeat(45) + "(n > 0)" + " IN (SELECT true))".repeat(45) + " FROM tiny");
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** One that is costly to read, to compile or to match, or that reads for long what is being written. */
+    String nextSlow() {
+        String from = " FROM " + pick("tiny", "wide", "huge", "changing", "changing0", "changing1");
+        String literal = "'" + pick("x", "€", "x_").repeat(pick(100_000, 4_000_000)) + "'";
+        return switch (random.nextInt(7)) {
+            case 0 -> "SELECT count(*)" + from + " WHERE body LIKE '%' || repeat('x_', " + size() + ") || 'x'";
+            case 1 -> "SELECT count(*)" + from + " WHERE _source ~ '" + pick("(.{90}){90}!", "(x| |y)*!") + "'";
+            case 2 -> "SELECT " + list(pick(10, 1600), i -> "k ~ '(x{90}){90}" + i + "'") + from;
+            case 3 -> "SELECT max(length(translate(" + text(1) + ", " + constant() + ", '😀')))" + from;
+            case 4 -> "SELECT count(*)" + from + " WHERE body " + pick("=", "LIKE", "ILIKE") + " " + literal;
+            case 5 ->
+                "SELECT count(*)" + from + " WHERE match(body, '" + list(pick(1000, 800_000), i -> "w" + i) + "')";
+            default -> "SELECT max(md5(" + text(2) + "))" + from;
+        };
+    }
+
+    /** One of arrays, sets of rows, windows, grouping sets, recursion, or the functions that match and format. */
+    String nextAnalytic() {
+        String from = " FROM " + pick("tiny", "tiny", "wide", "huge") + " a";
+        String many = pick(
+                from,
+                from,
+                " FROM (SELECT i AS n, 'k' || i % 1000 AS k, 'x' AS body, '1' AS _source FROM generate_series(1, "
+                        + size() + ") i) a");
+        String text = text(random.nextInt(2));
+        String value = pick(text, text, "n", "n::float8", number());
+        String array = pick(
+                "string_to_array(" + text + ", " + pick("NULL", "'x'", "' '") + ")",
+                "regexp_split_to_array(" + text + ", '')",
+                "('{' || repeat('1,', " + size() + ") || n || '}')::" + pick("int[]", "text[]", "numeric[]"),
+                "ARRAY[" + repeated(pick(3, 1000), text) + "]",
+                "ARRAY(SELECT " + value + many + ")");
+        String frame = " OVER (" + pick("", "PARTITION BY n % 3 ") + "ORDER BY n "
+                + pick("", "ROWS 3 PRECEDING", "ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING EXCLUDE TIES") + ")";
+        return switch (random.nextInt(17)) {
+            case 0 ->
+                "SELECT " + pick("", "DISTINCT ") + "(" + array + ")"
+                        + pick("", "::text", "::text[]", " || " + array, "[2:]") + from;
+            case 1 ->
+                "SELECT " + pick("count(*)", "e, k", "max(e::text || k)", "count(DISTINCT (e, n))", "DISTINCT x")
+                        + " FROM (SELECT *, " + array + " AS x" + from + ") t, unnest(x) e";
+            case 2 ->
+                "SELECT count(*)" + from + " WHERE "
+                        + (random.nextInt(4) == 0
+                                ? "k !~ ALL (string_to_array(body, NULL))"
+                                : pick("k = ANY", "body LIKE ANY", "ARRAY[k] <@") + " (" + array + "::text[])");
+            case 3 ->
+                "SELECT " + list(pick(1, 60), i -> "array_agg(" + value + pick("", " ORDER BY n + " + i) + ")") + many
+                        + pick("", " GROUP BY k", " GROUP BY n");
+            case 4 ->
+                "SELECT string_agg(" + text + ", " + pick("','", "body", constant()) + ")" + many
+                        + pick("", " GROUP BY n % 7");
+            case 5 ->
+                "SELECT " + pick("mode()", "percentile_disc(0.5)") + " WITHIN GROUP (ORDER BY " + value + ")" + many;
+            case 6 ->
+                "SELECT " + list(pick(1, 300), i -> "stddev(" + pick("n", number()) + " + " + i + ")") + many
+                        + pick("", " GROUP BY n");
+            case 7 ->
+                "SELECT "
+                        + pick(
+                                "array_agg(" + value + ")",
+                                "string_agg(" + text + ", ',')",
+                                "max(" + value + ")",
+                                "lag(" + value + ")")
+                        + pick(frame, " OVER ()") + many;
+            case 8 ->
+                "SELECT "
+                        + list(
+                                pick(1, 400),
+                                i -> pick("sum(", "variance(") + pick("n", number()) + " + " + i + ")" + frame)
+                        + many;
+            case 9 ->
+                "SELECT * FROM (SELECT body, "
+                        + list(pick(1, 100), i -> "rank() OVER (PARTITION BY k ORDER BY n + " + i + ") AS r" + i) + many
+                        + ") t WHERE r0 < 3";
+            case 10 ->
+                "SELECT max(" + value + ")" + many + " GROUP BY " + pick("CUBE (", "ROLLUP (")
+                        + list(pick(3, 12, 300, 4000), i -> pick("n + ", "k || ") + i) + ", body)";
+            case 11 ->
+                "WITH RECURSIVE r(t, d) AS (SELECT " + text + ", 0" + from + pick(" UNION ", " UNION ALL ") + "SELECT "
+                        + pick("t", "t || t", "t || d") + ", d + 1 FROM r"
+                        + pick("", ", tiny", " JOIN tiny ON n = d % 9") + ") SELECT " + pick("count(*)", "t", "max(t)")
+                        + " FROM r";
+            case 12 ->
+                "SELECT regexp_replace(" + text + ", " + pattern() + ", " + pick("'\\&\\&\\1'", "body", constant())
+                        + ", 'g')" + from;
+            case 13 ->
+                "SELECT "
+                        + list(
+                                pick(1, 200),
+                                _ -> pick("regexp_count(", "regexp_match(", "regexp_matches(", "regexp_split_to_table(")
+                                        + text + ", " + pattern() + ")")
+                        + from;
+            case 14 ->
+                "SELECT "
+                        + pick(
+                                "to_char(now(), " + text,
+                                "to_char(now(), repeat('Month', " + size() + ")",
+                                "to_char(" + number() + ", repeat('9', " + size() + ")",
+                                "to_date(body, repeat('x', " + size() + ")")
+                        + ")" + from;
+            case 15 ->
+                "SELECT "
+                        + list(
+                                pick(1, 200),
+                                _ -> pick(
+                                        "_source ->> 'body'",
+                                        "_source -> 'n'",
+                                        "('[' || repeat('1,', " + size() + ") || '1]') ->> -1"))
+                        + from;
+            default -> "SELECT " + text + from + pick(" INTERSECT ALL ", " EXCEPT ALL ") + "SELECT body" + many;
+        };
+    }
+
+    private String pattern() {
+        return pick("''", "'x'", "'(x*)'", "'x*y|x'", "'(x{90}){90}'", "repeat('(x*)', 240)");
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private String text(int depth) {

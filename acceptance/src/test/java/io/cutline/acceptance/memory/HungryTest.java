@@ -37,6 +37,10 @@ class HungryTest {
     private static final int WIDE_CHARACTERS = 1_000_000;
     private static final int HUGE_CHARACTERS = 15_000_000;
     private static final int STATEMENTS_AT_ONCE = 8;
+
+    /** Each gets a bulk in every round, and adds a slow statement. Their groups apply and flush side by side. */
+    private static final int MORE_INDICES = 4;
+
     private static final int ROWS_READ = 20;
 
     /** Done, a limit, a timeout, a value out of range, or a cluster that is too busy. Never a bug, or a lost connection. */
@@ -52,6 +56,9 @@ class HungryTest {
         create("wide", 2, WIDE_ROWS, n -> "x".repeat(WIDE_CHARACTERS - 4) + (1000 + n));
         create("huge", 2, 2, _ -> "x".repeat(HUGE_CHARACTERS));
         create("changing", 2, 0, _ -> "");
+        for (int i = 0; i < MORE_INDICES; i++) {
+            create("changing" + i, 1, 0, _ -> "");
+        }
         cluster.awaitGreen();
         cluster.rest(0).post("/_refresh", "").require();
     }
@@ -109,6 +116,7 @@ class HungryTest {
     }
 
     @Test
+<<<<<<< HEAD
     void aWideDocumentIsReadBackWhole() {
         String source = "{\"pad\":\"" + "€😀x".repeat(WIDE_CHARACTERS / 8) + "\"}";
         cluster.rest(0).put("/changing/_doc/read", " " + source + "\n").require();
@@ -119,6 +127,56 @@ class HungryTest {
 
     @Test
     void noMixOfStatementsAndDocumentsEndsANode() throws IOException {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    void noMixOfStatementsAndDocumentsEndsANode() {
+=======
+    void manyReadsOfOneHugeDocumentAreAnsweredOrRefused() {
+        String source = "{\"pad\":\"" + "€😀x".repeat(HUGE_CHARACTERS / 8) + "\"}";
+        cluster.rest(0).put("/changing/_doc/read", " " + source + "\n").require();
+        IntFunction<String> read = node -> {
+            RestClient.Response reply = cluster.rest(node).get("/changing/_doc/read");
+            boolean whole = reply.status() == 200 && reply.body().endsWith(":" + source + "}");
+            return whole ? "ok" : String.valueOf(reply.status());
+        };
+
+        List<CompletableFuture<String>> reads = IntStream.range(0, 150)
+                .mapToObj(i -> start(() -> read.apply(i % NODES)))
+                .toList();
+
+        assertThat(reads.stream().map(CompletableFuture::join)).isSubsetOf("ok", "429");
+        assertThat(IntStream.range(0, NODES).mapToObj(read)).containsOnly("ok");
+    }
+
+    @Test
+    void hugeTextsForManyGroupsAtOnceEndNoNode() {
+        int groups = 12;
+        for (int i = 0; i < groups; i++) {
+            create("flooded" + i, 1, 0, _ -> "");
+        }
+        String source = IntStream.range(0, 2_200_000)
+                .mapToObj(Integer::toHexString)
+                .collect(Collectors.joining(" ", "{\"body\":\"€", "\"}"));
+
+        List<CompletableFuture<String>> writes = IntStream.range(0, groups)
+                .mapToObj(i -> start(() -> String.valueOf(cluster.rest(i % NODES)
+                        .put("/flooded" + i + "/_doc/1", source)
+                        .status())))
+                .toList();
+
+        assertThat(writes.stream().map(CompletableFuture::join)).isSubsetOf("201", "429", "503");
+        for (int i = 0; i < groups; i++) {
+            String path = "/flooded" + i + "/_doc/2";
+            RestClient rest = cluster.rest(i % NODES);
+            await().atMost(Duration.ofMinutes(3))
+                    .until(() -> rest.put(path, "{}").ok());
+        }
+        cluster.awaitGreen();
+        IntStream.range(0, groups).forEach(i -> cluster.rest(0).delete("/flooded" + i));
+    }
+
+    @Test
+    void noMixOfStatementsAndDocumentsEndsANode() {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         long seed = Long.getLong("hungry.seed", 1);
         for (int round = 0; round < Integer.getInteger("hungry.rounds", 8); round++) {
             Random random = new Random(seed * 1_000_003 + round);
@@ -132,10 +190,19 @@ class HungryTest {
                 outcomes.add(start(() -> outcome(node, query, "2s")));
             }
             for (int i = 0; i < 2; i++) {
+<<<<<<< HEAD
                 String bulk = new HungryDocuments(random).nextBulk();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                String bulk = new HungryDocuments(random).nextBulk();
+                RestClient rest = cluster.rest(random.nextInt(NODES));
+=======
+                String bulk = new HungryDocuments(random, "changing").nextBulk();
+                RestClient rest = cluster.rest(random.nextInt(NODES));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 sent.add(bulk);
                 outcomes.add(startBulk(random.nextInt(NODES), bulk));
             }
+<<<<<<< HEAD
             StringBuilder story = new StringBuilder("seed " + seed + ", round " + round);
             List<String> ended;
             try (HungryConnections connections = new HungryConnections()) {
@@ -150,7 +217,23 @@ class HungryTest {
             }
             for (int i = 0; i < sent.size(); i++) {
                 story.append("\n").append(brief(sent.get(i))).append("\n    ").append(brief(ended.get(i)));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            List<String> ended = outcomes.stream().map(CompletableFuture::join).toList();
+            StringBuilder story = new StringBuilder("seed " + seed + ", round " + round);
+            for (int i = 0; i < sent.size(); i++) {
+                story.append("\n").append(brief(sent.get(i))).append("\n    ").append(brief(ended.get(i)));
+=======
+            for (int i = 0; i < MORE_INDICES; i++) {
+                String query = new HungryStatements(random).nextSlow();
+                String bulk = new HungryDocuments(random, "changing" + i).nextBulk();
+                int node = random.nextInt(NODES);
+                RestClient rest = cluster.rest(random.nextInt(NODES));
+                sent.addAll(List.of(query, bulk));
+                outcomes.add(start(() -> outcome(node, query, "2s")));
+                outcomes.add(start(() -> rest.bulk(bulk).status() == 500 ? "a bug" : "ok"));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
+<<<<<<< HEAD
             // Prints every round, which is nothing to measure. It is off because a failure prints its own round. Turn
             // it on to see what led up to one. See journal/bounded-batches.md.
             if (Boolean.getBoolean("hungry.verbose")) {
@@ -162,10 +245,24 @@ class HungryTest {
             assertThat(ended.stream().map(HungryTest::brief))
                     .as("%s", story)
                     .allMatch(each -> each.matches(ACCEPTABLE));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            if (Boolean.getBoolean("hungry.verbose")) {
+                System.out.println(story);
+            }
+            assertThat(cluster.nodes())
+                    .as("%s", story)
+                    .allMatch(node -> ProcessHandle.of(node.pid()).isPresent());
+            assertThat(ended.stream().map(HungryTest::brief))
+                    .as("%s", story)
+                    .allMatch(each -> each.matches(ACCEPTABLE));
+=======
+            judge("seed " + seed + ", round " + round, sent, outcomes);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
     @Test
+<<<<<<< HEAD
     void whatTimesOutLeavesNoWorkBehind() {
         Random random = new Random(Long.getLong("hungry.seed", 1));
         for (String query : new HungryStatements(random).endless()) {
@@ -202,6 +299,40 @@ class HungryTest {
 
     private static CompletableFuture<String> startBulk(int node, String bulk) {
         return start(() -> cluster.rest(node).bulk(bulk).status() == 500 ? "a bug" : "ok");
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    void noMixOfAnalyticStatementsEndsANode() {
+        long seed = Long.getLong("hungry.seed", 1);
+        for (int round = 0; round < Integer.getInteger("hungry.rounds", 6); round++) {
+            Random random = new Random(seed * 1_000_003 + round);
+            List<String> sent = new ArrayList<>();
+            List<CompletableFuture<String>> outcomes = new ArrayList<>();
+            for (int i = 0; i < STATEMENTS_AT_ONCE; i++) {
+                String query = i > 0 && round % 4 == 3 ? sent.getFirst() : new HungryStatements(random).nextAnalytic();
+                int node = random.nextInt(NODES);
+                sent.add(query);
+                outcomes.add(start(() -> outcome(node, query, "2s")));
+            }
+            judge("seed " + seed + ", round " + round, sent, outcomes);
+            // The timeout answers the client, and only this shows that the work has stopped too.
+            allMemoryIsGivenBack();
+        }
+    }
+
+    private static void judge(String round, List<String> sent, List<CompletableFuture<String>> outcomes) {
+        List<String> ended = outcomes.stream().map(CompletableFuture::join).toList();
+        StringBuilder story = new StringBuilder(round);
+        for (int i = 0; i < sent.size(); i++) {
+            story.append("\n").append(brief(sent.get(i))).append("\n    ").append(brief(ended.get(i)));
+        }
+        if (Boolean.getBoolean("hungry.verbose")) {
+            System.out.println(story);
+        }
+        assertThat(cluster.nodes())
+                .as("%s", story)
+                .allMatch(node -> ProcessHandle.of(node.pid()).isPresent());
+        assertThat(ended.stream().map(HungryTest::brief)).as("%s", story).allMatch(each -> each.matches(ACCEPTABLE));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private static CompletableFuture<String> start(Supplier<String> request) {

@@ -9,10 +9,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A statement for both systems. In its text, {@code ?{int 3}} is a parameter with that type and value, and
- * {@code ?{any 3}} one whose type the server must infer.
+ * {@code ?{any 3}} one whose type the server must infer. The types {@code ints}, {@code texts} and {@code untyped} are arrays, with commas.
  *
  * @param ordered whether the statement fixes the order of all its rows
  */
@@ -49,6 +50,12 @@ record Query(String sql, boolean ordered) {
             case "double" -> statement.setDouble(position, Double.parseDouble(value));
             case "numeric" -> statement.setBigDecimal(position, new BigDecimal(value));
             case "text" -> statement.setString(position, value);
+            case "ints" ->
+                statement.setObject(
+                        position,
+                        Stream.of(value.split(",")).mapToInt(Integer::parseInt).toArray());
+            case "texts" -> statement.setObject(position, value.split(","));
+            case "untyped" -> statement.setObject(position, "{" + value + "}", Types.OTHER);
             case "any" -> statement.setObject(position, value.equals("NULL") ? null : value, Types.OTHER);
             default -> throw new IllegalArgumentException("no parameter type " + type);
         }

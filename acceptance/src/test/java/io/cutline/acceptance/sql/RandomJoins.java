@@ -14,6 +14,8 @@ final class RandomJoins {
 
     private final Dice dice;
     private final RandomTerms terms;
+    private final RandomAnalytics analytics;
+    private final boolean analytic;
     private final List<String> definitions = new ArrayList<>();
     private final List<Relation> named = new ArrayList<>();
     private int aliases;
@@ -25,13 +27,20 @@ final class RandomJoins {
         }
     }
 
-    private RandomJoins(Dice dice) {
+    /** @param analytic whether it also writes windows, grouping sets, arrays and recursion */
+    private RandomJoins(Dice dice, boolean analytic) {
         this.dice = dice;
+        this.analytic = analytic;
         this.terms = new RandomTerms(dice);
+        this.analytics = new RandomAnalytics(dice, terms);
     }
 
-    static Query next(Dice dice) {
-        return Query.of(new RandomJoins(dice).statement());
+    static Query next(Dice dice, boolean analytic) {
+        return Query.of(new RandomJoins(dice, analytic).statement());
+    }
+
+    private boolean analytic(int percent) {
+        return analytic && dice.percent(percent);
     }
 
     private String statement() {
@@ -40,27 +49,54 @@ final class RandomJoins {
             definitions.add("w" + named.size() + " AS (" + body.sql() + ")");
             named.add(body.withSql("w" + named.size()));
         }
-        return (named.isEmpty() ? "" : "WITH " + String.join(", ", definitions) + " ")
+        if (analytic(10)) {
+            Relation from = aliased(table());
+            definitions.add(analytics.recursion(from.sql(), from.columns()));
+            named.add(new Relation("walk", List.of(new Term("node", Kind.SMALL), new Term("depth", Kind.SMALL)), 40));
+        }
+        return (named.isEmpty() ? "" : (analytic ? "WITH RECURSIVE " : "WITH ") + String.join(", ", definitions) + " ")
                 + query(dice.percent(25) ? 2 : 1, List.of()).sql();
     }
 
     /** Its columns are named c0, c1 and so on. The depth is how far subqueries may still nest. */
     private Relation query(int depth, List<Term> outer) {
         Relation query = select(depth, outer);
-        if (dice.percent(10)) {
+        if (analytic(25)) {
+            query = numbered(query);
+        }
+        if (dice.percent(10) || analytic(10)) {
             Relation other = from(0, 1);
             List<Term> outputs = query.columns().stream()
                     .map(column -> sameKind(column.kind(), other.columns()))
                     .toList();
             query = new Relation(
-                    query.sql() + dice.pick(" UNION ", " UNION ALL ") + "SELECT " + list(outputs) + " FROM "
-                            + other.sql() + where(other.columns(), outer, 0),
+                    query.sql()
+                            + (analytic(70)
+                                    ? dice.pick(" INTERSECT ALL ", " EXCEPT ALL ")
+                                    : dice.pick(" UNION ", " UNION ALL "))
+                            + "SELECT " + list(outputs) + " FROM " + other.sql() + where(other.columns(), outer, 0),
                     query.columns(),
                     query.rows() + other.rows());
         }
         return dice.percent(35)
                 ? query.withSql(query.sql() + orderBy(query.columns().size()) + limit())
                 : query;
+    }
+
+    /** Adds a column that depends on the place of each row, and perhaps keeps the first of each partition. */
+    private Relation numbered(Relation query) {
+        boolean firstOnly = dice.percent(40);
+        Term added = firstOnly ? analytics.rank(query.columns()) : analytics.byPlace(query.columns());
+        List<Term> columns =
+                concat(query.columns(), List.of(new Term("c" + query.columns().size(), added.kind())));
+        String sql = "SELECT *, " + added + " AS " + columns.getLast() + " FROM (" + query.sql() + ") r" + aliases++;
+        return new Relation(
+                firstOnly
+                        ? "SELECT * FROM (" + sql + ") r" + aliases++ + " WHERE " + columns.getLast()
+                                + dice.pick(" <= ", " < ", " = ") + dice.below(5)
+                        : sql,
+                columns,
+                query.rows());
     }
 
     private Term sameKind(Kind kind, List<Term> scope) {
@@ -76,8 +112,13 @@ final class RandomJoins {
         if (dice.percent(40)) {
             List<Term> keys = dice.percent(25) ? List.of() : dice.several(2, () -> dice.pick(scope));
             outputs.addAll(keys);
-            outputs.addAll(dice.several(3, () -> terms.aggregate(scope)));
-            tail += keys.isEmpty() ? "" : " GROUP BY " + list(keys);
+            outputs.addAll(dice.several(3, () -> analytic(40) ? analytics.aggregate(scope) : terms.aggregate(scope)));
+            tail += keys.isEmpty()
+                    ? ""
+                    : " GROUP BY "
+                            + (analytic(50)
+                                    ? dice.pick("ROLLUP (", "CUBE (", "GROUPING SETS (") + list(keys) + ")"
+                                    : list(keys));
             tail += dice.percent(25) ? " HAVING " + having(keys, outputs, depth) : "";
         } else {
             List<Term> visible = dice.percent(25) ? concat(scope, outer) : scope;
@@ -101,6 +142,9 @@ final class RandomJoins {
     }
 
     private Term output(List<Term> scope, int depth) {
+        if (analytic(20)) {
+            return analytics.byPeers(scope);
+        }
         if (depth > 0 && dice.percent(10)) {
             return dice.percent(60)
                     ? scalar(scope, depth - 1)
@@ -128,6 +172,16 @@ final class RandomJoins {
         Relation joined = source(depth);
         for (int more = dice.below(mostTables); more > 0; more--) {
             joined = join(joined, dice.percent(10) ? nestedJoin() : source(depth), depth);
+        }
+        if (analytic(12) && joined.rows() < MAX_ROWS / 4) {
+            Term item = dice.pick(joined.columns());
+            Relation set = aliased(
+                    new Relation(analytics.set(item, joined.columns()), List.of(new Term("e", item.kind())), 3));
+            return new Relation(
+                    joined.sql() + dice.pick(" JOIN ", " LEFT JOIN ") + set.sql() + "(e) ON "
+                            + (dice.percent(50) ? "true" : terms.test(set.columns())),
+                    concat(joined.columns(), set.columns()),
+                    3 * joined.rows());
         }
         return joined;
     }
@@ -249,8 +303,9 @@ final class RandomJoins {
         }
         List<Term> visible = dice.percent(30) ? concat(scope, outer) : scope;
         while (conditions.size() < 3 && dice.percent(conditions.isEmpty() ? 70 : 25)) {
-            conditions.add(terms.condition(
-                    () -> depth > 0 && dice.percent(35) ? subqueryTest(visible, depth - 1) : terms.test(scope)));
+            conditions.add(terms.condition(() -> depth > 0 && dice.percent(35)
+                    ? subqueryTest(visible, depth - 1)
+                    : analytic(20) ? analytics.test(scope) : terms.test(scope)));
         }
         return conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions);
     }

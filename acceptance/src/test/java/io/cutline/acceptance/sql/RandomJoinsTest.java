@@ -3,7 +3,9 @@ package io.cutline.acceptance.sql;
 import io.cutline.acceptance.sql.Comparison.Verdict;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,13 +30,11 @@ class RandomJoinsTest {
     static List<Query> run(long seed, Layout layout, Twins twins) throws SQLException {
         Dice dice = new Dice(seed * 100 + layout.shards());
         twins.load(RandomTables.generate(dice), layout);
-        List<Query> queries;
+        List<Query> queries = new ArrayList<>();
         try (Connection postgres = twins.postgres().connect()) {
-
-            queries = Stream.generate(() -> RandomJoins.next(dice))
-                    .filter(query -> isWorthAsking(query.run(postgres), dice))
-                    .limit(QUERIES)
-                    .toList();
+            queries.addAll(generate(dice, () -> RandomJoins.next(dice, false), QUERIES, postgres));
+            queries.addAll(generate(dice, () -> RandomJoins.next(dice, true), QUERIES / 3, postgres));
+            queries.addAll(generate(dice, () -> RandomJoinGraphs.next(dice), QUERIES / 5, postgres));
         }
 
         List<Comparison> results = twins.compare(queries);
@@ -44,6 +44,13 @@ class RandomJoinsTest {
                 .expect(Verdict.REFUSED, 0)
                 .expect(Verdict.SAME_ERROR, 0);
         return queries;
+    }
+
+    private static List<Query> generate(Dice dice, Supplier<Query> next, int count, Connection postgres) {
+        return Stream.generate(next)
+                .filter(query -> isWorthAsking(query.run(postgres), dice))
+                .limit(count)
+                .toList();
     }
 
     private static boolean isWorthAsking(Answer postgres, Dice dice) {

@@ -123,7 +123,7 @@ final class RandomTerms {
         };
     }
 
-    private String typedLiteral(Kind kind) {
+    String typedLiteral(Kind kind) {
         return switch (kind) {
             case SMALL -> "(" + (dice.below(dice.percent(70) ? 10 : 100) - 1) + ")";
             case LARGE -> "(" + RandomTables.key(dice) + ")";

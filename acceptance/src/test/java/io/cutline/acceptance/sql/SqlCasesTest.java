@@ -18,8 +18,19 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @ExtendWith(Twins.Shared.class)
 class SqlCasesTest {
-    static final List<String> FILES =
-            List.of("joins", "subqueries", "aggregates", "ordering", "numbers", "text", "times", "types", "names");
+    static final List<String> FILES = List.of(
+            "joins",
+            "subqueries",
+            "aggregates",
+            "ordering",
+            "numbers",
+            "text",
+            "times",
+            "types",
+            "names",
+            "arrays",
+            "windows",
+            "analytics");
 
     static List<Layout> layouts() {
         return Layout.ALL.subList(0, 3);

@@ -27,21 +27,21 @@ class SqlLogicTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        // script, one query in every, refused (all for the type real)
-        "select1, 4, 0",
-        "select2, 4, 0",
-        "select3, 12, 0",
-        "select4, 12, 0",
-        "select5, 12, 0",
-        "random/aggregates/slt_good_0, 20, 10",
-        "random/expr/slt_good_0, 20, 12",
-        "random/groupby/slt_good_0, 20, 1",
-        "random/select/slt_good_0, 20, 2",
-        "index/commute/100/slt_good_0, 41, 0",
-        "index/in/100/slt_good_0, 41, 0",
-        "index/orderby/100/slt_good_0, 41, 0"
+        // script, one query in every
+        "select1, 4",
+        "select2, 4",
+        "select3, 12",
+        "select4, 12",
+        "select5, 12",
+        "random/aggregates/slt_good_0, 20",
+        "random/expr/slt_good_0, 20",
+        "random/groupby/slt_good_0, 20",
+        "random/select/slt_good_0, 20",
+        "index/commute/100/slt_good_0, 41",
+        "index/in/100/slt_good_0, 41",
+        "index/orderby/100/slt_good_0, 41"
     })
-    void noAnswerIsWrong(String script, int stride, int refused, Twins twins) throws SQLException {
+    void noAnswerIsWrong(String script, int stride, Twins twins) throws SQLException {
         List<String> setup = new ArrayList<>();
         List<Query> queries = new ArrayList<>();
         for (String record : Resources.read("test/" + script + ".test").split("\n\n+")) {
@@ -54,10 +54,7 @@ class SqlLogicTest {
                 .filter(query -> !query.sql().contains(OVERFLOW_IN_DEAD_BRANCH))
                 .toList();
 
-        Report report = new Report(script, twins.compare(slice)).expect(Verdict.WRONG, 0);
-        long usingReal =
-                slice.stream().filter(query -> query.sql().contains("AS REAL")).count();
-        report.expect(Verdict.REFUSED, WHOLE ? (int) usingReal : refused);
+        new Report(script, twins.compare(slice)).expect(Verdict.WRONG, 0).expect(Verdict.REFUSED, 0);
     }
 
     /** A record is its conditions, a heading, its SQL, and for a query a line of dashes and the result. */

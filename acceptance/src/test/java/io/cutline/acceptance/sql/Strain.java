@@ -9,7 +9,7 @@ enum Strain {
     SPILLING,
     /** A build side of two rows is divided among nodes. Every scan that could use a projection does. */
     DIVIDED,
-    /** Both, with room enough that one query mixes tables in memory and on disk, and with scans that go through relays. Projections come and go. */
+    /** Both, with room enough that one query mixes tables in memory and on disk, and with scans that go through relays. Projections and dictionaries come and go. */
     MIXED,
     /** Every repeated query is answered from what its owner keeps, whatever that costs. */
     REUSED;
@@ -18,8 +18,9 @@ enum Strain {
         return switch (this) {
             case NONE -> Map.of();
             case REUSED -> Map.of("cutline.view_eager", "true");
-            case SPILLING -> Map.of("cutline.spill_above", "256", "cutline.projections", "off");
-            case DIVIDED -> Map.of("cutline.task_rows", "1", "cutline.projections", "on");
+            case SPILLING ->
+                Map.of("cutline.spill_above", "256", "cutline.projections", "off", "cutline.key_numbers", "off");
+            case DIVIDED -> Map.of("cutline.task_rows", "1", "cutline.projections", "on", "cutline.key_numbers", "on");
             case MIXED ->
                 Map.of(
                         "cutline.spill_above",
@@ -31,6 +32,8 @@ enum Strain {
                         "cutline.fan_out",
                         "2",
                         "cutline.projections",
+                        "random",
+                        "cutline.key_numbers",
                         "random");
         };
     }

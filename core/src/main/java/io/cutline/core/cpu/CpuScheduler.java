@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -78,6 +81,44 @@ public final class CpuScheduler {
         return CURRENT.isBound() && CURRENT.get().hasCore ? CURRENT.get().without(wait) : wait.get();
     }
 
+    /**
+     * Runs the work for each number below {@code count}, on the caller's thread and on as many more of its task as there are idle
+     * cores. It returns once none of it is running, and then throws the first failure. After a failure no more is begun.
+     */
+    public static void forEach(int count, IntConsumer work) {
+        AtomicInteger next = new AtomicInteger();
+        AtomicInteger unfinished = new AtomicInteger(count);
+        AtomicReference<Throwable> failure = new AtomicReference<>();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        Runnable share = () -> {
+            for (int item = next.getAndIncrement(); item < count; item = next.getAndIncrement()) {
+                try {
+                    if (failure.get() == null) {
+                        work.accept(item);
+                        checkpoint();
+                    }
+                } catch (RuntimeException | Error e) {
+                    failure.compareAndSet(null, e);
+                }
+                if (unfinished.decrementAndGet() == 0) {
+                    done.complete(null);
+                }
+            }
+        };
+        if (CURRENT.isBound()) {
+            CURRENT.get().callHelpers(count - 1, share);
+        }
+        share.run();
+        if (count > 0) {
+            await(done);
+        }
+        if (failure.get() instanceof Error error) {
+            throw error;
+        } else if (failure.get() instanceof RuntimeException exception) {
+            throw exception;
+        }
+    }
+
     /** The task that the caller is a thread of. */
     public static Optional<Task> currentTask() {
         return CURRENT.isBound() ? Optional.of(CURRENT.get().task) : Optional.empty();
@@ -113,6 +154,11 @@ public final class CpuScheduler {
 
     public synchronized int idleCores() {
         return queue.idleCores();
+    }
+
+    /** For how long tasks have had cores in all, up to the ends of their last slices. */
+    public synchronized long usedNanos() {
+        return queue.usedNanos();
     }
 
     /** How many threads wait for a core. */
@@ -157,6 +203,12 @@ public final class CpuScheduler {
         Runner(Task task, Runnable work) {
             this.task = task;
             this.work = work;
+        }
+
+        void callHelpers(int most, Runnable share) {
+            for (int i = Math.min(most, idleCores()); i > 0; i--) {
+                start(task, share);
+            }
         }
 
         void wake() {

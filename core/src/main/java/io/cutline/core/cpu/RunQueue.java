@@ -25,12 +25,15 @@ import java.util.Optional;
 public final class RunQueue<T> {
     public static final long SLICE_NANOS = Duration.ofMillis(5).toNanos();
 
+    /** A task is light until it has had this much CPU. */
+    public static final long LIGHT_NANOS = Duration.ofMillis(40).toNanos();
+
     private static final int LIGHT = 0;
     private static final int FIRST_HEAVY = 1;
     private static final int BACKGROUND = 4;
 
     /** The CPU time at which a task leaves each level, but the last heavy one. */
-    private static final long[] LEVEL_NANOS = {40_000_000, 400_000_000, 4_000_000_000L};
+    private static final long[] LEVEL_NANOS = {LIGHT_NANOS, 400_000_000, 4_000_000_000L};
 
     private static final long BACKGROUND_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
     private static final int HEAVY_SHARE = 4;
@@ -66,6 +69,7 @@ public final class RunQueue<T> {
     private final long[] weightedNanos = new long[BACKGROUND];
 
     private long backgroundRanNanos;
+    private long usedNanos;
 
     public RunQueue(int cores, long nowNanos) {
         this.cores = cores;
@@ -104,6 +108,7 @@ public final class RunQueue<T> {
         assert held : "the claim had no core";
         long nanos = Math.max(0, nowNanos - claim.sinceNanos);
         claim.task.charge(nanos);
+        usedNanos += nanos;
         if (claim.level != LIGHT && claim.level != BACKGROUND) {
             weightedNanos[claim.level] += nanos << (claim.level - FIRST_HEAVY);
         }
@@ -172,6 +177,11 @@ public final class RunQueue<T> {
     private long longestWait(int level, long nowNanos) {
         Claim<T> oldest = waiting.get(level).peek();
         return oldest == null ? 0 : Math.max(0, nowNanos - oldest.sinceNanos);
+    }
+
+    /** What all tasks together have been charged. */
+    public long usedNanos() {
+        return usedNanos;
     }
 
     public int idleCores() {

@@ -3,7 +3,7 @@ package io.cutline.core.data;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
 
 /** Rows, held by column. The count is explicit because {@code count(*)} needs no column. */
 public record Batch(int rows, List<Vector> columns) {
@@ -41,7 +41,21 @@ public record Batch(int rows, List<Vector> columns) {
     }
 
     public Batch slice(int from, int to) {
-        return to - from == rows ? this : gather(IntStream.range(from, to).toArray(), to - from);
+        if (to - from == rows) {
+            return this;
+        }
+        int[] picked = new int[to - from];
+        for (int i = 0; i < picked.length; i++) {
+            picked[i] = from + i;
+        }
+        List<Vector> sliced = new ArrayList<>(columns.size());
+        for (Vector column : columns) {
+            sliced.add(
+                    column instanceof LongVector longs && longs.nulls() == null
+                            ? new LongVector(longs.type(), Arrays.copyOfRange(longs.values(), from, to), null)
+                            : column.gather(picked, picked.length));
+        }
+        return new Batch(picked.length, sliced);
     }
 
     /**
@@ -55,7 +69,8 @@ public record Batch(int rows, List<Vector> columns) {
         }
         long[] widths = new long[rows];
         for (Vector column : columns) {
-            if (column instanceof ObjectVector(var _, Object[] values)) {
+            if (column instanceof ObjectVector objects && ObjectVector.codesOf(column) == null) {
+                Object[] values = objects.values();
                 for (int row = 0; row < rows; row++) {
                     widths[row] += ObjectVector.widthOf(values[row]);
                 }
@@ -89,12 +104,38 @@ public record Batch(int rows, List<Vector> columns) {
         int rows = batches.stream().mapToInt(Batch::rows).reduce(0, Math::addExact);
         List<Vector> columns = new ArrayList<>(types.size());
         for (Type type : types) {
-            VectorBuilder builder = new VectorBuilder(type, rows);
-            for (Batch batch : batches) {
-                builder.addAll(batch.column(columns.size()));
-            }
-            columns.add(builder.build());
+            int column = columns.size();
+            columns.add(concat(
+                    type, batches.stream().map(batch -> batch.column(column)).toList(), rows));
         }
         return new Batch(rows, columns);
+    }
+
+    private static Vector concat(Type type, List<Vector> parts, int rows) {
+        if (type == Type.TEXT && rows > 0) {
+            List<CodedText> coded = parts.stream()
+                    .filter(part -> part.size() > 0)
+                    .map(ObjectVector::codesOf)
+                    .toList();
+            Optional<CodedText> whole = coded.contains(null) ? Optional.empty() : CodedText.concat(coded, rows);
+            if (whole.isPresent()) {
+                return new ObjectVector(whole.get());
+            }
+        }
+        VectorBuilder builder = new VectorBuilder(type, rows);
+        parts.forEach(builder::addAll);
+        return builder.build();
+    }
+
+    /** The same rows, with another vector in the place of one. */
+    public Batch with(int column, Vector other) {
+        List<Vector> changed = new ArrayList<>(columns);
+        changed.set(column, other);
+        return new Batch(rows, changed);
+    }
+
+    /** As {@link ObjectVector#spelled}, for every column. */
+    public Batch spelled() {
+        return new Batch(rows, columns.stream().map(ObjectVector::spelled).toList());
     }
 }

@@ -1,56 +1,155 @@
 package io.cutline.core.data;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Tag;
 import java.util.ArrayList;
 import java.util.Arrays;
+<<<<<<< HEAD
 import java.util.HashSet;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import java.util.Collections;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+<<<<<<< HEAD
 import java.util.Set;
 import java.util.stream.Stream;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import java.util.TreeMap;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
 /**
- * The fields of an index, in the order declared. Nested fields have dotted names.
+ * The fields of an index, in the order declared, and whatever else decides what a write does. It travels in each group's log,
+ * so that every replica applies each write by the same one. Nested fields have dotted names.
  *
+<<<<<<< HEAD
  * <p>Fields are only ever appended, so a field's position is stable, and of two mappings in one log the longer is the newer. That
  * does not hold between the metadata's and a group's, since an accepted loss can make the metadata forget fields.
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+ * <p>Fields are only ever appended, so a field's position is stable, and of two mappings of one index the longer is the newer.
+=======
+ * <p>Fields are only ever appended, so a field's position is stable.
+ *
+ * @param dynamic by the dotted name of an object, or {@link #ROOT}. An object that is not here goes by the one around it
+ * @param meta the user's {@code _meta}, as JSON, or empty
+ * @param keepDeletesMillis the setting {@code gc_deletes}, or 0
+ * @param revision counts the changes to anything but the fields
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
  */
-public record Mapping(List<Field> fields) {
+public record Mapping(
+        List<Field> fields,
+        @Added(tag = 1) Map<String, Dynamic> dynamic,
+        @Added(tag = 2) String meta,
+        @Added(tag = 3) long keepDeletesMillis,
+        @Added(tag = 4) int revision) {
     public static final Mapping EMPTY = new Mapping(List.of());
 
-    public record Field(String name, FieldType type) {
+    public static final String ROOT = "";
+
+    /** For the index as a whole, however many requests added them. */
+    public static final int MAX_FIELDS = 1000;
+
+    public static final int MAX_NAME_LENGTH = 255;
+
+    /** What becomes of a field that is not mapped. */
+    public enum Dynamic {
+        /** It stays in the source, and is no column. */
+        @Tag(0)
+        FALSE,
+        /** It is mapped, by its first value. */
+        @Tag(1)
+        TRUE,
+        /** Its document is refused. */
+        @Tag(2)
+        STRICT
+    }
+
+    /** @param options one that takes no value has the empty string */
+    public record Field(
+            String name, FieldType type, @Added(tag = 1) Map<FieldOption, String> options) {
+        public Field {
+            options = options.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(options));
+        }
+
+        public Field(String name, FieldType type) {
+            this(name, type, Map.of());
+        }
+
+        public boolean has(FieldOption option) {
+            return options.containsKey(option);
+        }
+
+        /** The dotted name under which a source holds its value. */
+        public String path() {
+            return has(FieldOption.SUB_FIELD) ? name.substring(0, name.lastIndexOf('.')) : name;
+        }
+
         public Column column() {
-            return new Column(name, type.sqlType(), type == FieldType.TEXT);
+            Type sqlType = has(FieldOption.ARRAY) ? type.sqlType().array() : type.sqlType();
+            boolean plain = options.isEmpty() && type == FieldType.plain(sqlType, type.isFullText());
+            return new Column(name, sqlType, type.isFullText(), plain ? Optional.empty() : Optional.of(this));
         }
 
         /** The field whose {@link #column} this is. */
         public static Field of(Column column) {
-            return Arrays.stream(FieldType.values())
-                    .map(type -> new Field(column.name(), type))
-                    .filter(field -> field.column().equals(column))
-                    .findFirst()
-                    .orElseThrow(() -> new IllegalArgumentException("no field gives " + column));
+            return column.field()
+                    .orElseGet(() -> new Field(column.name(), FieldType.plain(column.type(), column.fullText())));
+        }
+
+        public boolean clashesWith(Field other) {
+            return name.equals(other.name) || isAbove(other) || other.isAbove(this);
+        }
+
+        private boolean isAbove(Field other) {
+            return other.name.startsWith(name + ".") && !other.path().equals(name);
         }
     }
 
     public Mapping {
         fields = List.copyOf(fields);
+        dynamic = dynamic.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(dynamic));
+    }
+
+    public Mapping(List<Field> fields) {
+        this(fields, Map.of(), "", 0, 0);
     }
 
     public Optional<Field> field(String name) {
         return fields.stream().filter(field -> field.name().equals(name)).findFirst();
     }
 
+    /** Of two mappings of one index. */
     public boolean isNewerThan(Mapping other) {
-        return fields.size() > other.fields.size();
+        return fields.size() + revision > other.fields.size() + other.revision;
     }
 
+<<<<<<< HEAD
     public boolean startsWith(Mapping other) {
         return !other.isNewerThan(this)
                 && fields.subList(0, other.fields.size()).equals(other.fields);
     }
 
     /** This mapping with the fields that it lacks. Refuses a change of type, and a name used for both a value and an object. */
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    /** This mapping with the fields that it lacks. Refuses a change of type, and a name used for both a value and an object. */
+=======
+    /** What becomes of something unmapped at a dotted name, or below it. */
+    public Dynamic dynamicAt(String path) {
+        for (int end = path.length(); end > 0; end = path.lastIndexOf('.', end - 1)) {
+            Dynamic own = dynamic.get(path.substring(0, end));
+            if (own != null) {
+                return own;
+            }
+        }
+        return dynamic.getOrDefault(ROOT, Dynamic.FALSE);
+    }
+
+    /** This mapping with the fields that it lacks. Refuses a change of a field, and a name used for both a value and an object. */
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     public Mapping with(List<Field> more) {
         List<Field> merged = new ArrayList<>(fields);
         for (Field added : more) {
@@ -59,7 +158,43 @@ public record Mapping(List<Field> fields) {
                 merged.add(added);
             }
         }
-        return new Mapping(merged);
+        return new Mapping(merged, dynamic, meta, keepDeletesMillis, revision).checkObjects();
+    }
+
+    /** This mapping with another's fields, and with whatever that says of unmapped fields and as {@code _meta}. */
+    public Mapping with(Mapping other) {
+        Map<String, Dynamic> objects = new TreeMap<>(dynamic);
+        objects.putAll(other.dynamic);
+        return revised(objects, other.meta.isEmpty() ? meta : other.meta, keepDeletesMillis)
+                .with(other.fields);
+    }
+
+    public Mapping keepingDeletes(long millis) {
+        return revised(dynamic, meta, millis);
+    }
+
+    private Mapping revised(Map<String, Dynamic> objects, String newMeta, long millis) {
+        boolean same = objects.equals(dynamic) && newMeta.equals(meta) && millis == keepDeletesMillis;
+        return same ? this : new Mapping(fields, objects, newMeta, millis, revision + 1);
+    }
+
+    /** Whether it can take a field of that name. */
+    public boolean isFree(Field added) {
+        return fields.stream().noneMatch(added::clashesWith) && !hasObjectAt(added.name());
+    }
+
+    private boolean hasObjectAt(String name) {
+        String prefix = name + ".";
+        return dynamic.keySet().stream().anyMatch(object -> object.equals(name) || object.startsWith(prefix));
+    }
+
+    private Mapping checkObjects() {
+        for (Field field : fields) {
+            if (hasObjectAt(field.name())) {
+                throw ErrorCode.BAD_REQUEST.error("[", field.name(), "] is the name of both a value and an object");
+            }
+        }
+        return this;
     }
 
     /** This mapping with those fields of the other that it lacks, and that clash with none of its own. */
@@ -81,12 +216,36 @@ public record Mapping(List<Field> fields) {
 
     private static void refuseClash(Field known, Field added) {
         if (known.name().equals(added.name())) {
-            throw ErrorCode.BAD_REQUEST.error(
-                    "field [", known.name(), "] cannot be changed from ", known.type(), " to ", added.type());
+            throw known.type() == added.type()
+                    ? ErrorCode.BAD_REQUEST.error("the options of field [", known.name(), "] cannot be changed")
+                    : ErrorCode.BAD_REQUEST.error(
+                            "field [", known.name(), "] cannot be changed from ", known.type(), " to ", added.type());
         }
+<<<<<<< HEAD
         if (areNested(known, added)) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        if (known.name().startsWith(added.name() + ".") || added.name().startsWith(known.name() + ".")) {
+=======
+        if (known.clashesWith(added)) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             throw ErrorCode.BAD_REQUEST.error(
                     "fields [", known.name(), "] and [", added.name(), "] use one name for a value and an object");
         }
+    }
+
+    /** Gives back a dotted name that a field or an object may have. */
+    public static String checkedName(String name) {
+        if (name.length() > MAX_NAME_LENGTH) {
+            throw ErrorCode.BAD_DOCUMENT.error("a field's name may have at most ", MAX_NAME_LENGTH, " characters");
+        }
+        boolean unprintable = name.codePoints()
+                .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE);
+        if (unprintable || Arrays.stream(name.split("\\.", -1)).anyMatch(String::isBlank)) {
+            throw ErrorCode.BAD_DOCUMENT.error("field name [", name, "] has an empty part or an unprintable character");
+        }
+        if (Column.HIDDEN.stream().anyMatch(column -> column.name().equals(name))) {
+            throw ErrorCode.BAD_DOCUMENT.error("field name [", name, "] is reserved");
+        }
+        return name;
     }
 }

@@ -6,6 +6,13 @@ final class Nulls {
 
     /** The flags of the picked rows, or null when none is NULL. */
     static boolean[] gather(boolean[] nulls, int[] rows, int count) {
+        int signs = 0;
+        for (int i = 0; nulls == null && i < count; i++) {
+            signs |= rows[i];
+        }
+        if (nulls == null && signs >= 0) {
+            return null;
+        }
         boolean[] picked = null;
         for (int i = 0; i < count; i++) {
             if (rows[i] < 0 || (nulls != null && nulls[rows[i]])) {

@@ -1,41 +1,112 @@
 package io.cutline.core.data;
 
 import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Collection;
 
 /**
- * Text, numerics and intervals. A NULL row holds null.
+ * Text, numerics, intervals, reals, JSON and arrays. A NULL row holds null.
  *
- * <p>Text is String, so a key that a shard's dictionary hands out is shared by reference and hashed only once.
+ * <p>Keywords may be held as {@link CodedText}. Whoever has no use for the codes asks for the {@link #values}, which are then spelled out.
  */
-public record ObjectVector(Type type, Object[] values) implements Vector {
+public final class ObjectVector implements Vector {
+    private final Type type;
+    private final CodedText coded;
+
+    /** Taken once, since the dictionary may grow between a charge and its release. */
+    private final long codedBytes;
+
+    /** Null while coded text has not been spelled out. */
+    private volatile Object[] values;
+
+    public ObjectVector(Type type, Object[] values) {
+        this.type = type;
+        this.coded = null;
+        codedBytes = 0;
+        this.values = values;
+    }
+
+    public ObjectVector(CodedText coded) {
+        this.type = Type.TEXT;
+        this.coded = coded;
+        codedBytes = coded.sizeInBytes();
+    }
+
+    /** Distinct texts, coded by a dictionary of their own. */
+    public static ObjectVector ofFew(Collection<String> texts) {
+        Vocabulary own = new Vocabulary();
+        return new ObjectVector(
+                new CodedText(own, texts.stream().mapToInt(own::add).toArray()));
+    }
+
+    /** Null unless the vector is coded text. */
+    public static CodedText codesOf(Vector vector) {
+        return vector instanceof ObjectVector objects ? objects.coded : null;
+    }
+
+    /** The same values, held as objects, and counted so. For whoever keeps many rows and reads them often. */
+    public static Vector spelled(Vector vector) {
+        return codesOf(vector) == null ? vector : new ObjectVector(Type.TEXT, ((ObjectVector) vector).values());
+    }
+
+    @Override
+    public Type type() {
+        return type;
+    }
+
+    public Object[] values() {
+        Object[] known = values;
+        if (known == null) {
+            known = coded.spell();
+            values = known;
+        }
+        return known;
+    }
+
     @Override
     public int size() {
-        return values.length;
+        return coded != null ? coded.codes().length : values.length;
     }
 
     @Override
     public boolean isNull(int row) {
-        return values[row] == null;
+        return coded != null ? coded.codes()[row] == TextDictionary.NONE : values[row] == null;
     }
 
     @Override
     public Object get(int row) {
-        return values[row];
+        Object[] known = values;
+        return known != null ? known[row] : coded.get(row);
     }
 
     @Override
     public ObjectVector gather(int[] rows, int count) {
+        if (coded != null) {
+            return new ObjectVector(coded.gather(rows, count));
+        }
+        Object[] all = values;
         Object[] picked = new Object[count];
         for (int i = 0; i < count; i++) {
-            picked[i] = rows[i] < 0 ? null : values[rows[i]];
+            picked[i] = rows[i] < 0 ? null : all[rows[i]];
         }
         return new ObjectVector(type, picked);
     }
 
     @Override
+    public Vector slice(int from, int to) {
+        return coded != null && coded.origins().isEmpty()
+                ? new ObjectVector(new CodedText(coded.dictionary(), Arrays.copyOfRange(coded.codes(), from, to)))
+                : Vector.super.slice(from, to);
+    }
+
+    @Override
     public long sizeInBytes() {
-        long bytes = 64 + 52L * values.length;
-        for (Object value : values) {
+        if (coded != null) {
+            return codedBytes;
+        }
+        Object[] all = values;
+        long bytes = 64 + 52L * all.length;
+        for (Object value : all) {
             bytes += widthOf(value);
         }
         return bytes;
@@ -45,6 +116,9 @@ public record ObjectVector(Type type, Object[] values) implements Vector {
     public static long widthOf(Object value) {
         if (value instanceof String text) {
             return 2L * text.length();
+        }
+        if (value instanceof SqlArray array) {
+            return array.width();
         }
         return value instanceof BigDecimal number ? Math.max(number.precision(), number.scale()) : 0;
     }

@@ -1,10 +1,13 @@
 package io.cutline.core.data;
 
+import io.cutline.core.wire.BitPacking;
 import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireOut;
 
 /**
- * A vector of text on the wire. A value that occurred shortly before is sent as the distance to that row, and the reader
+ * A vector of text on the wire. Coded text of few values goes as those values and packed codes.
+ *
+ * <p>Otherwise a value that occurred shortly before is sent as the distance to that row, and the reader
  * shares one string between them. That saves bytes, and above all the cache misses of everything that reads the column.
  */
 final class TextCodec {
@@ -15,7 +18,40 @@ final class TextCodec {
 
     private TextCodec() {}
 
-    static void write(WireOut out, Object[] values) {
+    static void write(WireOut out, ObjectVector text) {
+        CodedText coded = ObjectVector.codesOf(text);
+        boolean few = text.size() > 1 && coded != null && coded.hasFewValues();
+        if (text.size() > 1) {
+            out.writeBoolean(few);
+        }
+        if (!few) {
+            write(out, coded == null ? text.values() : coded.spell());
+            return;
+        }
+        Vocabulary used = new Vocabulary();
+        int[] codes = new int[text.size()];
+        used.recode(coded, codes, 0);
+        out.writeCount(used.size());
+        for (int code = 0; code < used.size(); code++) {
+            out.writeString(used.value(code));
+        }
+        BitPacking.write(out, codes, 0, codes.length);
+    }
+
+    static ObjectVector read(WireIn in, int size) {
+        if (size <= 1 || !in.readBoolean()) {
+            return new ObjectVector(Type.TEXT, readSpelled(in, size));
+        }
+        Vocabulary used = new Vocabulary();
+        for (int left = in.readLength(); left > 0; left--) {
+            used.add(in.readString());
+        }
+        int[] codes = new int[size];
+        BitPacking.read(in, codes, 0, size);
+        return new ObjectVector(new CodedText(used, codes));
+    }
+
+    private static void write(WireOut out, Object[] values) {
         int[] lastRows = new int[Integer.highestOneBit(Math.clamp(2L * values.length, 1, MOST_REMEMBERED))];
         for (int row = 0; row < values.length; row++) {
             if (row % FETCHED_AT_ONCE == 0) {
@@ -47,7 +83,7 @@ final class TextCodec {
         return (int) Math.min(length, Batch.TARGET_BYTES);
     }
 
-    static Object[] read(WireIn in, int size) {
+    private static Object[] readSpelled(WireIn in, int size) {
         Object[] values = new Object[size];
         for (int row = 0; row < size; row++) {
             int tag = in.readCount();

@@ -1,6 +1,9 @@
 package io.cutline.core.data;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Tag;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The SQL types, which are PostgreSQL's. Each says how a vector stores it and how {@link Vector#get} boxes it. */
 public enum Type {
@@ -11,11 +14,17 @@ public enum Type {
     SMALLINT("smallint", Storage.LONG),
     @Tag(2)
     INTEGER("integer", Storage.LONG),
+    /** An integer by another name, which identifies a row of the system catalog. Drivers need to be told that it is one. */
+    @Tag(40)
+    OID("oid", Storage.LONG),
     @Tag(3)
     BIGINT("bigint", Storage.LONG),
     /** BigDecimal. */
     @Tag(4)
     NUMERIC("numeric", Storage.OBJECT),
+    /** Float. No field has this type, so it is not worth a kind of vector of its own. */
+    @Tag(12)
+    REAL("real", Storage.OBJECT),
     @Tag(5)
     DOUBLE("double precision", Storage.DOUBLE),
     /** String, ordered by code point as the C collation does, which is not the order of String.compareTo. */
@@ -35,7 +44,41 @@ public enum Type {
     INTERVAL("interval", Storage.OBJECT),
     /** A string literal, NULL or parameter whose context has yet to give it a type. No plan holds one. */
     @Tag(11)
-    UNKNOWN("unknown", Storage.OBJECT);
+    UNKNOWN("unknown", Storage.OBJECT),
+    /** String, as it was written. */
+    @Tag(13)
+    JSON("json", Storage.OBJECT),
+
+    // Each of these is boxed as a SqlArray.
+    @Tag(14)
+    BOOLEAN_ARRAY(BOOLEAN),
+    @Tag(15)
+    SMALLINT_ARRAY(SMALLINT),
+    @Tag(16)
+    INTEGER_ARRAY(INTEGER),
+    @Tag(41)
+    OID_ARRAY(OID),
+    @Tag(17)
+    BIGINT_ARRAY(BIGINT),
+    @Tag(18)
+    NUMERIC_ARRAY(NUMERIC),
+    @Tag(19)
+    REAL_ARRAY(REAL),
+    @Tag(20)
+    DOUBLE_ARRAY(DOUBLE),
+    @Tag(21)
+    TEXT_ARRAY(TEXT),
+    @Tag(22)
+    DATE_ARRAY(DATE),
+    @Tag(23)
+    TIMESTAMP_ARRAY(TIMESTAMP),
+    @Tag(24)
+    TIMESTAMPTZ_ARRAY(TIMESTAMPTZ),
+    @Tag(25)
+    INTERVAL_ARRAY(INTERVAL);
+
+    private static final List<Type> ARRAYS =
+            Stream.of(values()).filter(Type::isArray).toList();
 
     public enum Storage {
         LONG,
@@ -46,9 +89,19 @@ public enum Type {
     private final String sqlName;
     private final Storage storage;
 
+    /** Null unless it is an array. */
+    private final Type element;
+
     Type(String sqlName, Storage storage) {
         this.sqlName = sqlName;
         this.storage = storage;
+        this.element = null;
+    }
+
+    Type(Type element) {
+        this.sqlName = element.sqlName + "[]";
+        this.storage = Storage.OBJECT;
+        this.element = element;
     }
 
     public String sqlName() {
@@ -60,11 +113,11 @@ public enum Type {
     }
 
     public boolean isInteger() {
-        return this == SMALLINT || this == INTEGER || this == BIGINT;
+        return this == SMALLINT || this == INTEGER || this == OID || this == BIGINT;
     }
 
     public boolean isNumber() {
-        return isInteger() || this == NUMERIC || this == DOUBLE;
+        return isInteger() || this == NUMERIC || this == REAL || this == DOUBLE;
     }
 
     /** Whether equal values can still be told apart, as 0 and -0, 1.0 and 1.00, or a month and 30 days can. */
@@ -74,5 +127,35 @@ public enum Type {
 
     public boolean isTimestamp() {
         return this == TIMESTAMP || this == TIMESTAMPTZ;
+    }
+
+    public static List<Type> arrays() {
+        return ARRAYS;
+    }
+
+    public boolean isArray() {
+        return element != null;
+    }
+
+    /** The type of an array's elements. Any other type gives itself. */
+    public Type scalar() {
+        return element == null ? this : element;
+    }
+
+    /** The type of an array of these. */
+    public Type array() {
+        for (Type array : ARRAYS) {
+            if (array.element == this) {
+                return array;
+            }
+        }
+        throw ErrorCode.UNSUPPORTED.error(
+                isArray() ? "an array of more than one dimension" : "an array of " + sqlName, " is not supported");
+    }
+
+    /** Whether equal values can print differently, as 0 and -0 do, 1.0 and 1.00, or a month and 30 days. */
+    public boolean hasSpellings() {
+        Type scalar = scalar();
+        return scalar == DOUBLE || scalar == REAL || scalar == NUMERIC || scalar == INTERVAL;
     }
 }

@@ -19,6 +19,15 @@ public sealed interface Vector permits LongVector, DoubleVector, ObjectVector {
     /** The first {@code count} of {@code rows}, in that order. A row of -1 gives NULL, as outer joins need. */
     Vector gather(int[] rows, int count);
 
+    /** The rows from {@code from} up to {@code to}. */
+    default Vector slice(int from, int to) {
+        int[] picked = new int[to - from];
+        for (int i = 0; i < picked.length; i++) {
+            picked[i] = from + i;
+        }
+        return gather(picked, picked.length);
+    }
+
     /** An estimate that errs high, for memory budgets. */
     long sizeInBytes();
 

@@ -72,8 +72,22 @@ public final class VectorBuilder {
     }
 
     public void addAll(Vector source) {
-        if (source instanceof ObjectVector(var _, Object[] values) && values.length <= capacity - size) {
-            System.arraycopy(values, 0, objects, size, values.length);
+        if (source instanceof ObjectVector boxed && source.size() <= capacity - size) {
+            System.arraycopy(boxed.values(), 0, objects, size, source.size());
+            size += source.size();
+            return;
+        }
+        if (source instanceof LongVector(var _, long[] values, boolean[] flags)
+                && flags == null
+                && values.length <= capacity - size) {
+            System.arraycopy(values, 0, longs, size, values.length);
+            size += values.length;
+            return;
+        }
+        if (source instanceof DoubleVector(double[] values, boolean[] flags)
+                && flags == null
+                && values.length <= capacity - size) {
+            System.arraycopy(values, 0, doubles, size, values.length);
             size += values.length;
             return;
         }

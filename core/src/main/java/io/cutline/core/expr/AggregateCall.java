@@ -1,6 +1,7 @@
 package io.cutline.core.expr;
 
 import io.cutline.core.data.Type;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -12,10 +13,18 @@ import java.util.stream.Stream;
  * @param args the input's columns; none for {@code count(*)}
  * @param filter the input's boolean column that admits a row, or -1 for every row
  * @param merges whether {@code args} are not values but the state of this same aggregate over some rows
+ * @param order of the values that {@link Kind#ARRAY_AGG} gathers. Its keys are positions in {@code args}
  */
-public record AggregateCall(Kind kind, Type type, List<Integer> args, boolean distinct, int filter, boolean merges) {
+public record AggregateCall(
+        Kind kind,
+        Type type,
+        List<Integer> args,
+        boolean distinct,
+        int filter,
+        boolean merges,
+        @Added(tag = 1) List<SortKey> order) {
     public AggregateCall(Kind kind, Type type, List<Integer> args, boolean distinct, int filter) {
-        this(kind, type, args, distinct, filter, false);
+        this(kind, type, args, distinct, filter, false, List.of());
     }
 
     /** The columns that it reads. */
@@ -32,12 +41,18 @@ public record AggregateCall(Kind kind, Type type, List<Integer> args, boolean di
                 args.stream().map(to::applyAsInt).toList(),
                 distinct,
                 filter < 0 ? -1 : to.applyAsInt(filter),
-                merges);
+                merges,
+                order);
+    }
+
+    /** The same call without DISTINCT. */
+    public AggregateCall withRepeats() {
+        return new AggregateCall(kind, type, args, false, filter, merges, order);
     }
 
     /** The call that gives this one's result from its partial states, which are in these columns. */
     public AggregateCall overStates(List<Integer> state) {
-        return new AggregateCall(kind, type, state, false, -1, true);
+        return new AggregateCall(kind, type, state, false, -1, true, order);
     }
 
     public enum Kind {
@@ -57,6 +72,38 @@ public record AggregateCall(Kind kind, Type type, List<Integer> args, boolean di
         BOOL_OR,
         /** Any one of the values, or NULL if there is none. */
         @Tag(7)
-        ANY_VALUE
+        ANY_VALUE,
+        /** Of the first argument, NULLs included. The others are there to order it. */
+        @Tag(8)
+        ARRAY_AGG,
+        @Tag(9)
+        VAR_POP,
+        @Tag(10)
+        VAR_SAMP,
+        @Tag(11)
+        STDDEV_POP,
+        @Tag(12)
+        STDDEV_SAMP,
+        @Tag(13)
+        COVAR_POP,
+        @Tag(14)
+        COVAR_SAMP,
+        @Tag(15)
+        CORR,
+        @Tag(16)
+        REGR_SLOPE,
+        @Tag(17)
+        REGR_INTERCEPT,
+        @Tag(18)
+        REGR_R2
+    }
+
+    /** Whether its result may depend on the order in which rows arrive, by more than which of two equal values it shows. */
+    public boolean dependsOnOrder() {
+        return switch (kind) {
+            case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, ANY_VALUE -> false;
+            case ARRAY_AGG -> true;
+            default -> type == Type.DOUBLE || type == Type.REAL;
+        };
     }
 }

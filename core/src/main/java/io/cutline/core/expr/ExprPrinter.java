@@ -1,6 +1,11 @@
 package io.cutline.core.expr;
 
+<<<<<<< HEAD
 import io.cutline.core.cpu.Effort;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.core.data.SqlArray;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.TextFormat;
 import java.util.List;
@@ -49,7 +54,16 @@ public final class ExprPrinter {
         if (value == null || type == Type.BOOLEAN) {
             return String.valueOf(value).toUpperCase(Locale.ROOT);
         }
+<<<<<<< HEAD
         String text = shortened(TextFormat.format(type, value));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        String text = TextFormat.format(type, value);
+=======
+        if (value instanceof SqlArray array && array.size() > MAX_LIST_ITEMS) {
+            return "an array of " + array.size();
+        }
+        String text = TextFormat.format(type, value);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return type.isNumber() ? text : "'" + text.replace("'", "''") + "'";
     }
 
@@ -76,6 +90,9 @@ public final class ExprPrinter {
                         + operand(call.arg(1), call)
                         + (args.size() > 2 ? " IN ZONE " + text(call.arg(2)) : "");
             case CASE -> branches(args);
+            case ANY ->
+                operand(call.arg(0), call) + " " + ((Expr.Literal) call.arg(2)).value() + " ANY (" + text(call.arg(1))
+                        + ")";
             default ->
                 symbol(call.op())
                         .map(symbol -> args.stream()
@@ -128,6 +145,8 @@ public final class ExprPrinter {
                     case MODULO -> "%";
                     case BIT_AND -> "&";
                     case BIT_OR -> "|";
+                    case SHIFT_LEFT -> "<<";
+                    case SHIFT_RIGHT -> ">>";
                     case APPEND -> "||";
                     default -> null;
                 });

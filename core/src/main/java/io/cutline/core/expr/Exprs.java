@@ -174,6 +174,8 @@ public final class Exprs {
                     LEAST,
                     CONCAT,
                     CONCAT_WS -> false;
+            case ARRAY, ANY, ARRAY_CAT, ARRAY_REMOVE, ARRAY_POSITION, ARRAY_TO_STRING, STRING_TO_ARRAY, STRING_AGG ->
+                false;
             default -> true;
         };
     }
@@ -186,6 +188,7 @@ public final class Exprs {
     private static boolean isTotal(Expr.Call call) {
         return switch (call.op()) {
             case ONLY_ROW -> false;
+            case ANY -> call.arg(2) instanceof Expr.Literal symbol && !((String) symbol.value()).contains("~");
             case CAST -> isTotalCast(call.arg(0).type(), call.type());
             case CAST_IN_ZONE -> call.arg(0).type() == Type.TIMESTAMPTZ && call.type() != Type.TIMESTAMP;
             case LIKE, ILIKE ->

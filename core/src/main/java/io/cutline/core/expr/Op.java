@@ -129,6 +129,10 @@ public enum Op {
     BIT_AND,
     @Tag(54)
     BIT_OR,
+    @Tag(400)
+    SHIFT_LEFT,
+    @Tag(401)
+    SHIFT_RIGHT,
 
     // Text.
     /** The text, then a pattern whose escape character is the backslash. */
@@ -220,7 +224,109 @@ public enum Op {
     TIMEZONE,
     /** A value, then a zone: a cast to or from {@code timestamptz} in that zone, where {@link #CAST} works in UTC. */
     @Tag(93)
-    CAST_IN_ZONE;
+    CAST_IN_ZONE,
+
+    // Arrays.
+    /** {@code ARRAY[...]}. */
+    @Tag(100)
+    ARRAY,
+    @Tag(101)
+    SUBSCRIPT,
+    /** An array, and the numbers of the first and the last element to keep. */
+    @Tag(102)
+    SLICE,
+    /** A value, an array, and the symbol of a comparison or of a pattern's operator. Whether that holds for any element. */
+    @Tag(103)
+    ANY,
+    @Tag(104)
+    CARDINALITY,
+    @Tag(105)
+    ARRAY_LENGTH,
+    @Tag(106)
+    ARRAY_LOWER,
+    @Tag(107)
+    ARRAY_CAT,
+    @Tag(108)
+    ARRAY_REMOVE,
+    @Tag(109)
+    ARRAY_POSITION,
+    @Tag(110)
+    ARRAY_TO_STRING,
+    @Tag(111)
+    STRING_TO_ARRAY,
+    /** The {@code @>} and {@code &&} operators. */
+    @Tag(112)
+    ARRAY_CONTAINS,
+    @Tag(113)
+    ARRAY_OVERLAP,
+    /** Each element that is not NULL, once. Only the planner calls it. */
+    @Tag(500)
+    ARRAY_DISTINCT,
+
+    // What these aggregates make of a group's values, which array_agg has gathered in order. Any NULLs come last.
+    /** The values, then either one delimiter or an array of them. */
+    @Tag(114)
+    STRING_AGG,
+    @Tag(115)
+    PERCENTILE_CONT,
+    @Tag(116)
+    PERCENTILE_DISC,
+    @Tag(117)
+    MODE,
+
+    // These give any number of rows. They are never part of another expression, and only SetFunctions evaluates them.
+    @Tag(118)
+    UNNEST,
+    @Tag(119)
+    GENERATE_SERIES,
+    @Tag(120)
+    REGEXP_MATCHES,
+
+    // JSON.
+    /** The {@code ->} and {@code #>} operators. */
+    @Tag(121)
+    JSON_PART,
+    /** What {@code ->>} and {@code #>>} add to those. */
+    @Tag(122)
+    JSON_TEXT,
+    /** A text, or an array of texts, and the name of the {@code JsonOutput.Form} in which to write it. */
+    @Tag(402)
+    TO_JSON,
+    @Tag(123)
+    JSON_TYPEOF,
+    @Tag(124)
+    JSON_ARRAY_LENGTH,
+
+    // More functions of text, times and numbers. For a timestamptz, TO_CHAR and AGE take a zone as ADD does.
+    @Tag(125)
+    REGEXP_LIKE,
+    @Tag(126)
+    REGEXP_COUNT,
+    @Tag(127)
+    REGEXP_INSTR,
+    @Tag(128)
+    REGEXP_SUBSTR,
+    @Tag(129)
+    REGEXP_REPLACE,
+    @Tag(130)
+    REGEXP_MATCH,
+    @Tag(131)
+    REGEXP_SPLIT_TO_ARRAY,
+    @Tag(132)
+    TO_CHAR,
+    /** A text, a template and perhaps a zone: {@code to_date} or {@code to_timestamp}, by its type. */
+    @Tag(133)
+    PARSE_TIME,
+    @Tag(134)
+    DATE_BIN,
+    @Tag(135)
+    AGE,
+    @Tag(136)
+    WIDTH_BUCKET;
+
+    public boolean returnsSet() {
+        return this == UNNEST || this == GENERATE_SERIES || this == REGEXP_MATCHES;
+    }
 
     public boolean isComparison() {
         return this == EQ || this == NE || this == LT || this == LE || this == GT || this == GE;

@@ -1,7 +1,9 @@
 package io.cutline.core.memory;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Limit;
 import io.cutline.core.settings.NodeSetting;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,28 +23,33 @@ public final class Memory implements MemoryAccount, AutoCloseable {
     /** A query is light while it holds no more than this share of the child pool's guarantee. Others leave the guarantee free. */
     private static final int LIGHT_SHARE = 8;
 
-    private record Limit(long softBytes, long hardBytes) {
-        static final Limit NONE = new Limit(Long.MAX_VALUE, Long.MAX_VALUE);
+    /** @param byRole present if a role set them, and not the node */
+    private record Bounds(long softBytes, long hardBytes, Optional<Limit> byRole) {
+        static final Bounds NONE = new Bounds(Long.MAX_VALUE, Long.MAX_VALUE, Optional.empty());
     }
 
     /**
-     * @param byPool false if it was the query's own limit
-     * @param bytes the limit, or else what would have had to be free in the pool
+     * @param own the query's own limit, or null if it was the pool that refused
+     * @param bytes what would have had to be free in the pool
      * @param wantedBytes what the query would have held
      */
-    private record Refusal(boolean byPool, long bytes, long wantedBytes) {}
+    private record Refusal(Bounds own, long bytes, long wantedBytes) {
+        boolean byPool() {
+            return own == null;
+        }
+    }
 
     private final ChildPool pool;
 
     /** Null at the top. */
     private final Memory parent;
 
-    private final Limit limit;
+    private final Bounds limit;
     private final long assuredBytes;
     private long used;
     private boolean closed;
 
-    private Memory(ChildPool pool, Memory parent, Limit limit, long assuredBytes) {
+    private Memory(ChildPool pool, Memory parent, Bounds limit, long assuredBytes) {
         this.pool = pool;
         this.parent = parent;
         this.limit = limit;
@@ -51,7 +58,7 @@ public final class Memory implements MemoryAccount, AutoCloseable {
 
     /** The top account. Its refusal is overload: the same charge may be granted once other queries have ended. */
     public static Memory of(ChildPool pool) {
-        return new Memory(pool, null, Limit.NONE, 0);
+        return new Memory(pool, null, Bounds.NONE, 0);
     }
 
     /** A top account that belongs to no node's pool. */
@@ -60,12 +67,21 @@ public final class Memory implements MemoryAccount, AutoCloseable {
     }
 
     public Memory forQuery(long softBytes, long hardBytes) {
-        return new Memory(pool, this, new Limit(softBytes, hardBytes), softBytes / ASSURED_SHARE);
+        return new Memory(pool, this, new Bounds(softBytes, hardBytes, Optional.empty()), softBytes / ASSURED_SHARE);
+    }
+
+    /** Takes the place of a query's account that has not been used yet, if a role allows that query less than the node does. */
+    public Memory within(Optional<Limit> byRole) {
+        if (byRole.isEmpty() || byRole.get().value() >= limit.hardBytes) {
+            return this;
+        }
+        long softBytes = Math.min(limit.softBytes, byRole.get().value() / 4 * 3);
+        return new Memory(pool, parent, new Bounds(softBytes, byRole.get().value(), byRole), softBytes / ASSURED_SHARE);
     }
 
     /** An account with no limit of its own, so that what it holds can be measured and given back together. */
     public Memory part() {
-        return new Memory(pool, this, Limit.NONE, assuredBytes);
+        return new Memory(pool, this, Bounds.NONE, assuredBytes);
     }
 
     @Override
@@ -106,10 +122,10 @@ public final class Memory implements MemoryAccount, AutoCloseable {
     /** Null if granted. Memory is taken back from other uses with no account locked. */
     private Refusal change(LongSupplier bytes, boolean soft) {
         Refusal refusal = attempt(bytes, soft);
-        if (refusal != null && refusal.byPool && pool.makeRoom(refusal.bytes)) {
+        if (refusal != null && refusal.byPool() && pool.makeRoom(refusal.bytes)) {
             refusal = attempt(bytes, soft);
         }
-        if (refusal == null || !refusal.byPool || soft) {
+        if (refusal == null || !refusal.byPool() || soft) {
             return refusal;
         }
         // Another account may take what was freed for this one.
@@ -148,7 +164,7 @@ public final class Memory implements MemoryAccount, AutoCloseable {
                 return null;
             }
             if (bytes > 0 && bytes > (soft ? limit.softBytes : limit.hardBytes) - used) {
-                return new Refusal(false, limit.hardBytes, bytes);
+                return new Refusal(limit, 0, bytes);
             }
             assert used + bytes >= 0 : "an account of " + used + " bytes gives back " + -bytes;
             Refusal refusal = parent.charge(bytes, soft, used + bytes);
@@ -170,7 +186,7 @@ public final class Memory implements MemoryAccount, AutoCloseable {
         }
         return pool.chargeIfFree(bytes, spareBytes)
                 ? null
-                : new Refusal(true, Math.min(bytes, MemoryPool.UNLIMITED) + spareBytes, wantedBytes);
+                : new Refusal(null, Math.min(bytes, MemoryPool.UNLIMITED) + spareBytes, wantedBytes);
     }
 
     private void require(Refusal refusal) {
@@ -178,9 +194,13 @@ public final class Memory implements MemoryAccount, AutoCloseable {
             return;
         }
         String needs = "the query needs more memory than ";
-        if (!refusal.byPool) {
+        if (!refusal.byPool()) {
             throw ErrorCode.OUT_OF_MEMORY.error(
-                    needs, NodeSetting.QUERY_MEMORY.key(), " allows (", refusal.bytes, " bytes)");
+                    needs,
+                    refusal.own
+                            .byRole
+                            .map(role -> role.describe() + " allows")
+                            .orElse(NodeSetting.QUERY_MEMORY.key() + " allows (" + refusal.own.hardBytes + " bytes)"));
         }
         // nodes.
         ErrorCode code = isAtFault(refusal) ? ErrorCode.OUT_OF_MEMORY : ErrorCode.OVERLOADED;

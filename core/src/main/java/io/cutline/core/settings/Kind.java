@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The type of a setting: how its values are written. Each is held as a long. */
-sealed interface Kind {
+public sealed interface Kind {
     Kind BYTES = new Size();
     Kind TIME = new Time();
     Kind FLAG = new Flag();

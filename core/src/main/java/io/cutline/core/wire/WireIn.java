@@ -27,8 +27,13 @@ public final class WireIn {
 
     /** Reads the number of items that follow, each of which takes a byte or more. */
     public int readLength() {
+        return readLength(1);
+    }
+
+    /** The same, for items of which a byte may hold this many. */
+    public int readLength(int mostInByte) {
         int length = readCount();
-        if (length < 0 || length > bytes.length - position) {
+        if (length < 0 || length > (long) mostInByte * (bytes.length - position)) {
             throw new IllegalArgumentException("length " + length + " runs past the end of the message");
         }
         return length;
@@ -54,6 +59,11 @@ public final class WireIn {
         int length = readLength();
         position += length;
         return Arrays.copyOfRange(bytes, position - length, position);
+    }
+
+    void readRaw(byte[] into, int length) {
+        System.arraycopy(bytes, position, into, 0, length);
+        position += length;
     }
 
     int position() {

@@ -9,6 +9,7 @@ import java.util.function.LongConsumer;
 public final class WireOut {
     private byte[] bytes = new byte[256];
     private int size;
+    private int level;
     private final LongConsumer beforeGrowing;
 
     public WireOut() {
@@ -18,6 +19,15 @@ public final class WireOut {
     /** @param beforeGrowing is told each new capacity, and may throw */
     public WireOut(LongConsumer beforeGrowing) {
         this.beforeGrowing = beforeGrowing;
+    }
+
+    /** The {@link WireLevel} that a reader of all this needs. */
+    int level() {
+        return level;
+    }
+
+    void needLevel(int since) {
+        level = Math.max(level, since);
     }
 
     public void writeBoolean(boolean value) {
@@ -46,9 +56,13 @@ public final class WireOut {
 
     public void writeBytes(byte[] value) {
         writeCount(value.length);
-        makeRoom(value.length);
-        System.arraycopy(value, 0, bytes, size, value.length);
-        size += value.length;
+        writeRaw(value, value.length);
+    }
+
+    void writeRaw(byte[] value, int length) {
+        makeRoom(length);
+        System.arraycopy(value, 0, bytes, size, length);
+        size += length;
     }
 
     public int size() {

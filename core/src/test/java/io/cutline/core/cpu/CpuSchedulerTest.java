@@ -2,6 +2,7 @@ package io.cutline.core.cpu;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -56,6 +57,22 @@ class CpuSchedulerTest {
             stop.set(true);
         }
         endless.forEach(CompletableFuture::join);
+    }
+
+    @Test
+    void forEachSpreadsOverIdleCoresAndEndsAllItsWorkBeforeItFails() {
+        CountDownLatch together = new CountDownLatch(3);
+        AtomicInteger ended = new AtomicInteger();
+        Runnable work = () -> CpuScheduler.forEach(3, item -> {
+            together.countDown();
+            Uninterruptibles.awaitUninterruptibly(together);
+            ended.incrementAndGet();
+            throw new IllegalStateException();
+        });
+        assertThat(CompletableFuture.runAsync(work, new CpuScheduler(3).executor(Priority.NORMAL))
+                        .handle((_, error) -> ended.get() == 3 ? error : null)
+                        .join())
+                .hasCauseInstanceOf(IllegalStateException.class);
     }
 
     @Test

@@ -102,11 +102,13 @@ class GoldenBytesTest {
 
     @Test
     void vectors() {
-        assertBytes(Vector.class, Vector.of(Type.BIGINT, Arrays.asList(1L, null)), "03 02 01 0002 01");
+        assertBytes(Vector.class, Vector.of(Type.BIGINT, Arrays.asList(1L, null)), "03 02 010102 01 0002");
+        assertBytes(Vector.class, Vector.of(Type.BIGINT, List.of(1L)), "03 01 00 02");
+        assertBytes(Vector.class, Vector.of(Type.TEXT, List.of("a")), "06 01 010161");
         assertBytes(Vector.class, Vector.of(Type.DOUBLE, List.of(1.5)), "05 01 00 3ff8000000000000");
         assertBytes(Vector.class, Vector.of(Type.NUMERIC, List.of(new BigDecimal("1.50"))), "04 01 00 04 020096");
         assertBytes(Vector.class, Vector.of(Type.INTERVAL, List.of(new Interval(1, 2, 3))), "0a 01 00 06 020406");
-        assertBytes(Vector.class, Vector.of(Type.TEXT, Arrays.asList("a", null, "a")), "06 03 010161 00 03");
+        assertBytes(Vector.class, Vector.of(Type.TEXT, Arrays.asList("a", null, "a")), "06 03 00 010161 00 03");
     }
 
     record Older(long id) {}

@@ -2,8 +2,12 @@ package io.cutline.exec.admission;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.exec.admission.Ticket.State;
@@ -11,7 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -21,6 +25,9 @@ import java.util.function.Supplier;
  * <p>There is one {@link Lane} for short queries and one for long ones. Workers run light work first, so they have two queue
  * delays: that of light work steers both lanes' windows, and that of heavy work only the second. A query's lane follows from how long others of its shape have lately run, and a short one that
  * turns out long changes lanes. So a flood of long queries closes only their own window.
+ *
+ * <p>Two more lanes, whose windows do not move, are for work that has begun and needs much memory: see {@link Permit}. While
+ * anything waits in those, the long queries' window narrows.
  */
 public final class Admission {
     private static final long LONG_NANOS = Duration.ofMillis(250).toNanos();
@@ -37,9 +44,18 @@ public final class Admission {
     /** Less, since a heavy task waits this long for each of its many slices, and a few such tasks keep the cores busy. */
     private static final double HEAVY_DELAY_NANOS = Duration.ofMillis(2).toNanos();
 
+    /** More, since this is the worst of all sets of replicas, and includes the network's chance delays. */
+    private static final double BOTTLENECK_NANOS = Duration.ofMillis(40).toNanos();
+
     private static final Duration LONG_CAUTION = Duration.ofSeconds(2);
     private static final int LEAST_WINDOW = 8;
     private static final int LEAST_LONG_WINDOW = 4;
+    /** Two, so that one long query does not hold up all the others. When both are as large as they may be, one spills. */
+    private static final int BIG_WINDOW = 2;
+
+    /** With more coordinators than this, each has a share of the least windows, or together they would never close. */
+    private static final double FEW_COORDINATORS = 24;
+
     private static final int SHAPES_KEPT = 4096;
 
     /** A new shape is taken to be short, as a new task is. */
@@ -48,39 +64,53 @@ public final class Admission {
     /** Unless this many long queries are running, which a flood of new shapes would bring about. */
     private static final int MANY_LONG_QUERIES = 64;
 
+    final Lane bigLane = new Lane(new Window(BIG_WINDOW, Duration.ZERO));
+
+    /** The coordinator of a partitioned join waits for its tasks in the lane above, so they need one of their own. */
+    final Lane taskLane = new Lane(new Window(BIG_WINDOW, Duration.ZERO));
+
+    final AtomicInteger permits = new AtomicInteger();
+
     private final String self;
     private final int cores;
     private final Scheduler clock;
     private final Supplier<QueueDelay> ownDelay;
-    private final BooleanSupplier waitingForMemory;
     private final ColdStart coldStart;
     private final QueueDelays delays = new QueueDelays();
     private final Lane shortLane;
     private final Lane longLane;
     private final Cache<Integer, Cost> costs =
             CacheBuilder.newBuilder().maximumSize(SHAPES_KEPT).build();
+    /** The open tickets of each user whose role limits them. */
+    private final Multiset<String> openByUser = HashMultiset.create();
+
     private long adjustedNanos;
     private boolean ticking;
     private long refused;
+    private double share = 1;
 
-    /** @param waitingForMemory whether queries that have begun are queued for memory, which closes the long ones' window */
-    public Admission(
-            String self,
-            int cores,
-            Scheduler clock,
-            Supplier<QueueDelay> ownDelay,
-            BooleanSupplier waitingForMemory,
-            ColdStart coldStart) {
+    public Admission(String self, int cores, Scheduler clock, Supplier<QueueDelay> ownDelay, ColdStart coldStart) {
         this.coldStart = coldStart;
         this.self = self;
         this.cores = cores;
         this.clock = clock;
         this.ownDelay = ownDelay;
-        this.waitingForMemory = waitingForMemory;
         int least = Math.max(LEAST_WINDOW, cores);
         shortLane = new Lane(new Window(8 * least, Duration.ZERO));
         longLane = new Lane(new Window(2 * least, LONG_CAUTION));
         adjustedNanos = now();
+    }
+
+    /** Takes note of how many nodes admit queries, this one included. */
+    public synchronized void shareAmong(long coordinators) {
+        share = Math.min(1, FEW_COORDINATORS / (double) coordinators);
+        shortLane.window.restAt(shareOf(8 * Math.max(LEAST_WINDOW, cores)));
+        longLane.window.restAt(shareOf(2 * Math.max(LEAST_WINDOW, cores)));
+        coldStart.setShare(share);
+    }
+
+    private int shareOf(int queries) {
+        return (int) Math.ceil(share * queries);
     }
 
     /** Takes note of the queue delay that came with a worker's reply. */
@@ -109,8 +139,7 @@ public final class Admission {
             Lane.Queue queue = lane.queueFor(ticket);
             if (maxWait.isZero()
                     || !queue.wouldOutlast(maxWait.toNanos(), now())
-                    || coldStart.excuses(now(), maxWait, running(), now())) {
-                coldStart.noteQueue(waiting(), now());
+                    || coldStart.excuses(maxWait, running(), waiting())) {
                 queue.add(ticket);
                 ticket.state = new State.Waiting(
                         queue,
@@ -121,6 +150,40 @@ public final class Admission {
             refused++;
         }
         throw refusal("could not begin", maxWait);
+    }
+
+    /** As above, but it also refuses a caller who has as many tickets open here as a role allows, whatever their state. */
+    public Ticket enter(int shape, Duration maxWait, Caller caller) {
+        Optional<Limit> limit = caller.limit(Limit.Resource.CONCURRENT_QUERIES);
+        if (limit.isEmpty()) {
+            return enter(shape, maxWait);
+        }
+        if (!count(caller.name(), limit.get().value())) {
+            throw ErrorCode.OVER_ROLE_LIMIT.error(
+                    "user [",
+                    caller.name(),
+                    "] already has as many queries open on node [",
+                    self,
+                    "] as ",
+                    limit.get().describe(),
+                    " allows");
+        }
+        try {
+            Ticket ticket = enter(shape, maxWait);
+            ticket.countedFor = caller.name();
+            return ticket;
+        } catch (RuntimeException e) {
+            uncount(caller.name());
+            throw e;
+        }
+    }
+
+    private synchronized boolean count(String user, long most) {
+        return openByUser.count(user) < most && openByUser.add(user);
+    }
+
+    private synchronized void uncount(String user) {
+        openByUser.remove(user);
     }
 
     private static CutlineException refusal(String what, Duration maxWait) {
@@ -138,7 +201,7 @@ public final class Admission {
             if (!(ticket.state instanceof State.Waiting waiting)) {
                 return;
             }
-            excused = coldStart.excuses(ticket.sinceNanos, maxWait, running(), now());
+            excused = coldStart.excuses(maxWait, running(), waiting());
             leave(ticket, new State.Closed());
             if (excused) {
                 run(ticket, lane);
@@ -164,10 +227,37 @@ public final class Admission {
         synchronized (this) {
             boolean began = ticket.state instanceof State.Running || ticket.state instanceof State.Idle;
             leave(ticket, new State.Closed());
+            if (ticket.countedFor != null) {
+                uncount(ticket.countedFor);
+                ticket.countedFor = null;
+            }
             if (began) {
                 coldStart.noteEnd();
                 costs.asMap().merge(ticket.shape, new Cost(ticket.ranNanos, ticket.cpuNanos), Cost::towards);
             }
+        }
+        admitWaiting();
+    }
+
+    /** For a {@link Permit}. It waits without a limit, since its query has begun. Empty if it would have to, and may not. */
+    synchronized Optional<Ticket> takePlace(Lane lane, boolean mayWait) {
+        Ticket ticket = new Ticket(this, 0, 0, now());
+        if (lane.waiting() == 0 && lane.hasRoom()) {
+            run(ticket, lane);
+            ticket.admitted.complete(null);
+        } else if (mayWait) {
+            Lane.Queue queue = lane.queueFor(ticket);
+            queue.add(ticket);
+            ticket.state = new State.Waiting(queue, () -> {});
+        } else {
+            return Optional.empty();
+        }
+        return Optional.of(ticket);
+    }
+
+    void leavePlace(Ticket ticket) {
+        synchronized (this) {
+            leave(ticket, new State.Closed());
         }
         admitWaiting();
     }
@@ -200,7 +290,7 @@ public final class Admission {
             if (now() - adjustedNanos >= TICK.toNanos()) {
                 adjust(now());
             }
-            for (Lane lane : List.of(shortLane, longLane)) {
+            for (Lane lane : List.of(shortLane, longLane, bigLane, taskLane)) {
                 for (Optional<Ticket> next = lane.poll(); next.isPresent(); next = lane.poll()) {
                     ((State.Waiting) next.get().state).deadline().cancel();
                     run(next.get(), lane);
@@ -229,24 +319,26 @@ public final class Admission {
         QueueDelay own = ownDelay.get();
         delays.note(self, own, nowNanos);
         QueueDelay cluster = delays.cluster(nowNanos);
+        // A few nodes may hold up every query, and the least windows of all coordinators are far more than they need.
+        boolean bottleneck = cluster.bottleneckNanos() > BOTTLENECK_NANOS;
         shortLane.adjust(
-                cluster.lightNanos() / LIGHT_DELAY_NANOS,
-                Math.max(LEAST_WINDOW, cores),
+                lightLoad(cluster),
+                bottleneck ? 1 : shareOf(Math.max(LEAST_WINDOW, cores)),
                 nowNanos,
                 nowNanos - adjustedNanos);
         // A long query may well consist of light tasks. And much of its work may be here, even if this node is the
         // worst.
-        double load =
-                waitingForMemory.getAsBoolean() ? Double.POSITIVE_INFINITY : Math.max(longLoad(cluster), longLoad(own));
+        double load = waitingForMemory() > 0 ? Double.POSITIVE_INFINITY : Math.max(longLoad(cluster), longLoad(own));
         // While short queries wait, long ones may come down to one at a time.
         longLane.adjust(
                 load,
-                shortLane.waiting() > 0 ? 1 : Math.max(LEAST_LONG_WINDOW, cores / 2),
+                bottleneck || shortLane.waiting() > 0 ? 1 : shareOf(Math.max(LEAST_LONG_WINDOW, cores / 2)),
                 nowNanos,
                 nowNanos - adjustedNanos);
         if (isOutage(nowNanos)) {
-            coldStart.begin(running(), nowNanos);
+            coldStart.noteOutage(running());
         }
+        coldStart.advance(nowNanos - adjustedNanos);
         adjustedNanos = nowNanos;
     }
 
@@ -263,8 +355,12 @@ public final class Admission {
         return shortLane.running.size() + longLane.running.size();
     }
 
+    private static double lightLoad(QueueDelay delay) {
+        return Math.max(delay.lightNanos() / LIGHT_DELAY_NANOS, delay.bottleneckNanos() / BOTTLENECK_NANOS);
+    }
+
     private static double longLoad(QueueDelay delay) {
-        return Math.max(delay.lightNanos() / LIGHT_DELAY_NANOS, delay.heavyNanos() / HEAVY_DELAY_NANOS);
+        return Math.max(lightLoad(delay), delay.heavyNanos() / HEAVY_DELAY_NANOS);
     }
 
     /** While queries wait, the windows must move even if none comes or ends. */
@@ -291,8 +387,21 @@ public final class Admission {
         return shortLane.waiting() + longLane.waiting();
     }
 
+    public synchronized int waitingForMemory() {
+        return bigLane.waiting() + taskLane.waiting();
+    }
+
+    /** All the node's queries and tasks that run, big or not, but for those that wait for their readers. */
+    public int executing() {
+        return Math.max(0, permits.get() - waitingForMemory());
+    }
+
     public synchronized long refused() {
         return refused;
+    }
+
+    public synchronized double compilerShare() {
+        return coldStart.compilerShare();
     }
 
     public synchronized int shortWindow() {

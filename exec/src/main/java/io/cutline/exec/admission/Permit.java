@@ -1,10 +1,18 @@
 package io.cutline.exec.admission;
 
 import io.cutline.core.memory.Memory;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** One query's standing with its node's {@link BigQueries}. For one thread at a time. */
+/**
+ * Keeps queries that need much memory from all running out of it together. Nobody knows what a query needs until it runs, so one
+ * that has begun may have to move into {@link Admission}'s lane for big queries. One that needs little never waits there. For
+ * one thread at a time.
+ */
 public final class Permit {
+    /** A query is big once it holds more than this share of the node's memory for queries. */
+    private static final int LIGHT_SHARE = 32;
+
     /** Ends a run of a query that must free what it holds, {@link #queue} again, and start over. */
     public static final class Preempted extends RuntimeException {
         private Preempted() {
@@ -12,24 +20,40 @@ public final class Permit {
         }
     }
 
-    final boolean isTask;
-    volatile CompletableFuture<Void> granted;
-    private final BigQueries queries;
+    private final Admission admission;
+    private final Lane lane;
+    private final Memory node;
+    private final long nodeBytes;
+    private Optional<Ticket> place = Optional.empty();
     private boolean big;
+    private boolean entered;
 
-    Permit(BigQueries queries, boolean isTask) {
-        this.queries = queries;
-        this.isTask = isTask;
-        big = isTask;
+    private Permit(Admission admission, Lane lane, Memory node, long nodeBytes) {
+        this.admission = admission;
+        this.lane = lane;
+        this.node = node;
+        this.nodeBytes = nodeBytes;
+    }
+
+    /** @param node what all the node's queries hold, of at most {@code nodeBytes} */
+    public static Permit forQuery(Admission admission, Memory node, long nodeBytes) {
+        return new Permit(admission, admission.bigLane, node, nodeBytes);
+    }
+
+    /** For a task of a partitioned join, which is big from the start. */
+    public static Permit forTask(Admission admission, Memory node, long nodeBytes) {
+        Permit permit = new Permit(admission, admission.taskLane, node, nodeBytes);
+        permit.markBig();
+        return permit;
     }
 
     /** Completes when the query may run. Whatever happens, {@link #leave} must follow. */
     public CompletableFuture<Void> queue() {
-        granted = new CompletableFuture<>();
-        if (queries.enter(this, big)) {
-            granted.complete(null);
-        }
-        return granted;
+        assert !entered;
+        entered = true;
+        admission.permits.incrementAndGet();
+        place = big ? admission.takePlace(lane, true) : Optional.empty();
+        return place.map(Ticket::admitted).orElseGet(() -> CompletableFuture.completedFuture(null));
     }
 
     /** The query's next run will need a place among the big ones. */
@@ -43,7 +67,7 @@ public final class Permit {
      * @throws Preempted otherwise
      */
     public void check(Memory query) {
-        if (!big && queries.isBig(query) && !tryMove() && queries.isShortOfMemory()) {
+        if (!big && query.used() > nodeBytes / LIGHT_SHARE && !tryMove() && node.used() > nodeBytes / 2) {
             throw new Preempted();
         }
     }
@@ -56,12 +80,19 @@ public final class Permit {
     }
 
     private boolean tryMove() {
-        big = queries.tryPlace(this);
+        assert entered && place.isEmpty();
+        place = admission.takePlace(lane, false);
+        big = place.isPresent();
         return big;
     }
 
     /** Doing so again does nothing. */
     public void leave() {
-        queries.leave(this);
+        if (entered) {
+            entered = false;
+            admission.permits.decrementAndGet();
+            place.ifPresent(admission::leavePlace);
+            place = Optional.empty();
+        }
     }
 }

@@ -37,6 +37,9 @@ public final class Ticket implements AutoCloseable {
     /** How many its queue had admitted when it came. */
     long admittedBefore;
 
+    /** The user against whose limit it counts, or null. */
+    volatile String countedFor;
+
     volatile long cpuNanos;
     private volatile long pausedNanos = READING;
 

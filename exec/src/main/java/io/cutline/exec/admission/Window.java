@@ -19,8 +19,8 @@ final class Window {
     /** No client port takes more connections. */
     private static final int MOST = 8192;
 
-    private final int resting;
     private final long cautionNanos;
+    private int resting;
     private double size;
     private long cautionLeftNanos;
 
@@ -33,6 +33,10 @@ final class Window {
         cautionNanos = caution.toNanos();
         this.resting = resting;
         size = resting;
+    }
+
+    void restAt(int size) {
+        resting = size;
     }
 
     /** @param load the queue delay, as a multiple of its target */

@@ -2,7 +2,7 @@
  * Decides which of a node's queries begin, which wait and which are refused.
  *
  * <p>{@link io.cutline.exec.admission.Admission} is the door. A query that waits there has no cut and no memory. Behind it, only
- * memory can make a query wait again ({@link io.cutline.exec.admission.BigQueries}), and it holds none while it does. One that
+ * memory can make a query wait again ({@link io.cutline.exec.admission.Permit}), and it holds none while it does. One that
  * runs waits only for scans, which need nothing but a core, and for tasks, which wait only for scans. So queries cannot
  * deadlock, on one node or across several.
  */

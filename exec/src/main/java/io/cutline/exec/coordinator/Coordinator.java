@@ -1,12 +1,15 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.Memory;
-import io.cutline.exec.admission.BigQueries;
+import io.cutline.exec.admission.Permit;
 import io.cutline.exec.exchange.ExchangeManager;
+import io.cutline.exec.keys.Translator;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
 import io.micrometer.core.instrument.Counter;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -19,15 +22,45 @@ record Coordinator(
         EngineSettings settings,
         ExchangeManager exchanges,
         Worker worker,
+        Translator translator,
         SampleCache samples,
         IdleCursors idleCursors,
-        BigQueries bigQueries,
+        Supplier<Permit> queryPermits,
+        Supplier<Permit> taskPermits,
         CpuScheduler cpu,
         Supplier<Memory> accounts,
         SpillFolder spillFolder,
         Counter restarts,
         Counter retries,
         Counter hedges) {
+    /** As a query sees it, whose role may allow less memory than the node does. */
+    Coordinator within(Optional<Limit> limit) {
+        if (limit.isEmpty()) {
+            return this;
+        }
+        return new Coordinator(
+                host,
+                settings.within(limit.get().value()),
+                exchanges,
+                worker,
+                translator,
+                samples,
+                idleCursors,
+                queryPermits,
+                taskPermits,
+                cpu,
+                () -> accounts.get().within(limit),
+                spillFolder,
+                restarts,
+                retries,
+                hedges);
+    }
+
+    /** The wire level that every worker knows. */
+    int level() {
+        return host.catalog().state().level();
+    }
+
     String self() {
         return host.transport().self();
     }

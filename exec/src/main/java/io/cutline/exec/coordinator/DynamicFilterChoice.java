@@ -1,7 +1,10 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.data.Column;
+import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Vector;
 import io.cutline.exec.Engine;
+import io.cutline.exec.keys.KeyNumbers;
 import io.cutline.exec.operator.BuildSide;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.plan.physical.DynamicFilterCosts;
@@ -32,18 +35,24 @@ final class DynamicFilterChoice {
     private final Pipeline.Scan scan;
     private final Engine.DynamicFilterMode travel;
     private final ToDoubleFunction<ScanSpec> matches;
+    private final ToDoubleFunction<Column> distinct;
     private final Map<KeyFilter, Vector> offered = new LinkedHashMap<>();
     private final Map<KeyFilter, SentKeys.Filter> built = new HashMap<>();
 
-    /** @param matches estimates a scan's rows from a sample */
+    /**
+     * @param matches estimates a scan's rows from a sample
+     * @param distinct estimates the distinct values of one of its columns
+     */
     DynamicFilterChoice(
             Pipeline.Scan scan,
             IntFunction<BuildSide> tables,
             Engine.DynamicFilterMode travel,
-            ToDoubleFunction<ScanSpec> matches) {
+            ToDoubleFunction<ScanSpec> matches,
+            ToDoubleFunction<Column> distinct) {
         this.scan = scan;
         this.travel = travel;
         this.matches = matches;
+        this.distinct = distinct;
         double worthSending = ALWAYS_WORTH_SENDING
                 + KEYS_PER_ROW * scan.estimate().map(Estimate::rows).orElse(Double.POSITIVE_INFINITY);
         for (KeyFilter key : scan.keys()) {
@@ -63,6 +72,11 @@ final class DynamicFilterChoice {
      * @param mostBytes of any one list
      */
     SentKeys choose(Set<Integer> joinedOnWorkers, int cap, long mostBytes) {
+        for (KeyFilter key : shortestFirst()) {
+            if (offered.size() > 1 && travel == Engine.DynamicFilterMode.AUTO && namesNearlyAll(key)) {
+                offered.remove(key);
+            }
+        }
         shortestFirst().stream()
                 .skip(1)
                 .filter(key -> isIdle(key, cap, joinedOnWorkers.contains(key.table())))
@@ -73,16 +87,23 @@ final class DynamicFilterChoice {
                 unsent.add(key.table());
             }
         }
-        SentKeys sent = new SentKeys(new LinkedHashMap<>(), new LinkedHashMap<>(), unsent);
+        SentKeys sent = new SentKeys(new LinkedHashMap<>(), new LinkedHashMap<>(), unsent, new HashSet<>());
         boolean batched = false;
         for (KeyFilter key : shortestFirst()) {
             Vector values = offered.get(key);
             boolean overCap = values.size() > cap;
-            if (unsent.contains(key.table()) || (overCap && batched) || values.sizeInBytes() > mostBytes) {
+            // One list of whole numbers is no larger than a filter and faster to test, even if its table stays here.
+            boolean beatsFilter = travel == Engine.DynamicFilterMode.AUTO && values instanceof LongVector && !overCap;
+            if ((unsent.contains(key.table()) && !beatsFilter)
+                    || (overCap && batched)
+                    || values.sizeInBytes() > mostBytes) {
                 sent.filters().put(key, filterOf(key));
             } else {
                 sent.lists().put(key, values.size());
                 batched |= overCap;
+                if (KeyNumbers.canNumber(values)) {
+                    sent.numbered().add(key);
+                }
             }
         }
         return sent;
@@ -107,9 +128,21 @@ final class DynamicFilterChoice {
                 || passing > NEARLY_ALL * matches.applyAsDouble(scan.spec());
     }
 
+    /** However short, a list of nearly all the column's values only keeps shards from reading by another. */
+    private boolean namesNearlyAll(KeyFilter key) {
+        return offered.get(key).size()
+                        > NEARLY_ALL
+                                * distinct.applyAsDouble(scan.spec().columns().get(key.column()))
+                && rowsPassing(key) > NEARLY_ALL * matches.applyAsDouble(scan.spec());
+    }
+
     private boolean prefersFilter(KeyFilter key, boolean joinedOnWorkers) {
         if (travel != Engine.DynamicFilterMode.AUTO) {
             return travel == Engine.DynamicFilterMode.FILTER;
+        }
+        // Numbers take fewer bytes than a filter, and a shard can look them up.
+        if (KeyNumbers.canNumber(offered.get(key))) {
+            return false;
         }
         double affordableRows =
                 DynamicFilterCosts.rowsToBreakEven(scan, key, offered.get(key).size());

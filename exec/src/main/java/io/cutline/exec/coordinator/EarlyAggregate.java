@@ -8,13 +8,16 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.aggregate.Accumulator;
 import io.cutline.exec.operator.BuildSide;
+import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Step;
 import io.cutline.plan.physical.Step.Aggregate.Phase;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,7 +36,15 @@ public final class EarlyAggregate {
     /** The aggregate's input, over the join's columns. */
     private final List<Expr> values;
 
-    private EarlyAggregate(Step.Probe probe, int tableWidth, List<Expr> values, Step.Aggregate aggregate) {
+    private final Optional<BoundBuckets> buckets;
+
+    private EarlyAggregate(
+            Step.Probe probe,
+            int tableWidth,
+            List<Expr> values,
+            Step.Aggregate aggregate,
+            Optional<BoundBuckets> buckets) {
+        this.buckets = buckets;
         this.probe = probe;
         this.tableWidth = tableWidth;
         this.values = values;
@@ -41,15 +52,23 @@ public final class EarlyAggregate {
     }
 
     /** Steps that give the same rows as these: the same steps, unless aggregating early is possible and likely to pay. */
-    public static List<Step> rewrite(List<Step> steps, PhysicalPlan physicalPlan, IntFunction<BuildSide> tables) {
+    public static List<Step> rewrite(
+            List<Step> steps, PhysicalPlan physicalPlan, Context context, Predicate<BuildSide> sendable) {
         for (int at = 0; at + 1 < steps.size(); at++) {
             int last = steps.get(at + 1) instanceof Step.Project && at + 2 < steps.size() ? at + 2 : at + 1;
             if (steps.get(at) instanceof Step.Probe probe && steps.get(last) instanceof Step.Aggregate aggregate) {
                 List<Expr> values =
                         steps.get(at + 1) instanceof Step.Project project ? project.columns() : refs(aggregate.types());
                 var early = new EarlyAggregate(
-                        probe, physicalPlan.tables().get(probe.table()).types().size(), values, aggregate);
-                if (early.isPossible() && early.pays(tables.apply(probe.table()))) {
+                        probe,
+                        physicalPlan.tables().get(probe.table()).types().size(),
+                        values,
+                        aggregate,
+                        BoundBuckets.of(probe, context));
+                if (early.isPossible()
+                        && (early.buckets.isPresent()
+                                || early.groupsByKeyOf(physicalPlan.tables().get(probe.table()))
+                                || early.pays(context.tables().apply(probe.table()), sendable))) {
                     return Stream.of(steps.subList(0, at), early.steps(), steps.subList(last + 1, steps.size()))
                             .flatMap(List::stream)
                             .toList();
@@ -59,31 +78,47 @@ public final class EarlyAggregate {
         return steps;
     }
 
-    private boolean pays(BuildSide table) {
-        return probe.tracksTable() || !(table instanceof JoinTable held) || repeatsKeys(held);
+    /** There are then as many groups before the join as after it, and workers can name each by its place among the keys. */
+    private boolean groupsByKeyOf(PhysicalPlan.Table table) {
+        int tableStart = probe.tableIsLeft() ? 0 : probe.types().size();
+        return table.keys().size() == 1
+                && !probe.keepsUnmatchedInput()
+                && groups().anyMatch(
+                                new Ref(tableStart + table.keys().getFirst().column(), Type.TEXT)::equals);
+    }
+
+    private boolean pays(BuildSide table, Predicate<BuildSide> sendable) {
+        return probe.tracksTable() || !sendable.test(table) || repeatsKeys((InMemoryTable) table);
     }
 
     /** Judges by the key of a row picked at random, so that hot keys count for much, as they do in a join. */
-    private static boolean repeatsKeys(JoinTable table) {
-        int rows = table.rows().rows();
-        return table.keyCount() < rows
-                && table.rowsOfEachKey()
-                                .mapToDouble(count -> (double) count * count)
-                                .sum()
-                        >= MANY_MATCHES * rows;
+    private static boolean repeatsKeys(InMemoryTable table) {
+        if (table instanceof JoinTable held && held.keyCount() == held.rows().rows()) {
+            return false;
+        }
+        double rows = table.keyCount();
+        double pairs = rows;
+        for (int count : table.rowsOfRepeatedKeys().toArray()) {
+            rows += count - 1;
+            pairs += (double) count * count - 1;
+        }
+        return rows > 0 && pairs >= MANY_MATCHES * rows;
     }
 
     private boolean isPossible() {
         return probe.pairs()
-                && !probe.keys().isEmpty()
-                && probe.residual().equals(Expr.TRUE)
+                && (buckets.isPresent()
+                        || (!probe.keys().isEmpty() && probe.residual().equals(Expr.TRUE)))
                 && groups().allMatch(group ->
                         group instanceof Ref || columnsOf(group).noneMatch(this::isInput))
                 && aggregate.calls().stream().allMatch(this::canGoFirst);
     }
 
     private boolean canGoFirst(AggregateCall call) {
-        return !call.distinct() && call.columns().stream().map(values::get).allMatch(this::canGoFirst);
+        // An array would lack the NULLs that an outer join makes up, and is no smaller than its rows.
+        return !call.distinct()
+                && call.kind() != AggregateCall.Kind.ARRAY_AGG
+                && call.columns().stream().map(values::get).allMatch(this::canGoFirst);
     }
 
     /** It will meet rows that join nothing, and will not meet the NULLs that an outer join makes up. */
@@ -101,32 +136,52 @@ public final class EarlyAggregate {
                 .toList();
         List<Expr> inputs = new ArrayList<>();
         keys.forEach(key -> inputs.add(new Ref(key - inputStart(), probe.types().get(key - inputStart()))));
-        List<AggregateCall> calls = aggregate.calls().stream()
-                .map(call -> call.moved(column -> {
+        buckets.ifPresent(some -> inputs.add(some.bucket()));
+        int groupWidth = inputs.size();
+        List<AggregateCall> calls = new ArrayList<>();
+        aggregate
+                .calls()
+                .forEach(call -> calls.add(call.moved(column -> {
                     inputs.add(Exprs.remap(values.get(column), read -> read - inputStart()));
                     return inputs.size() - 1;
-                }))
-                .toList();
+                })));
+        // A bucket's least value stands for all of them in the residual. It is the last column of the states.
+        buckets.map(BoundBuckets::column).ifPresent(column -> {
+            calls.add(new AggregateCall(AggregateCall.Kind.MIN, column.type(), List.of(inputs.size()), false, -1));
+            inputs.add(column);
+        });
         var byKey = new Step.Aggregate(
                 Phase.PARTIAL,
                 inputs.stream().map(Expr::type).toList(),
-                IntStream.range(0, keys.size()).boxed().toList(),
+                IntStream.range(0, groupWidth).boxed().toList(),
                 calls);
-        List<Type> types = new ArrayList<>(byKey.types().subList(0, keys.size()));
+
+        List<Type> types = new ArrayList<>(byKey.types().subList(0, groupWidth));
         List<Expr> states = new ArrayList<>();
-        calls.forEach(call -> addStates(call, byKey.types(), types, states));
+        for (int call = 0; call < calls.size(); call++) {
+            addStates(
+                    calls.get(call),
+                    byKey.types(),
+                    types,
+                    call < aggregate.calls().size() ? states : new ArrayList<>());
+        }
         List<Integer> joinKeys = probe.keys().stream()
                 .map(key -> keys.indexOf(key + inputStart()))
                 .toList();
         int widened = probe.tableIsLeft() ? 0 : types.size() - probe.types().size();
         Stream<Expr> groups = groups().map(group ->
                 Exprs.remap(group, column -> isInput(column) ? inputStart() + keys.indexOf(column) : column + widened));
-        return List.of(
+        Expr residual = Exprs.remap(
+                probe.residual(), column -> isInput(column) ? inputStart() + types.size() - 1 : column + widened);
+        List<Step> steps = new ArrayList<>();
+        buckets.ifPresent(some -> steps.add(some.filter()));
+        steps.addAll(List.of(
                 new Step.Project(inputs),
                 byKey,
-                new Step.Probe(probe.table(), probe.tableIsLeft(), probe.kind(), types, joinKeys, Expr.TRUE),
+                new Step.Probe(probe.table(), probe.tableIsLeft(), probe.kind(), types, joinKeys, residual),
                 new Step.Project(Stream.concat(groups, states.stream()).toList()),
-                aggregate.fromStates());
+                aggregate.fromStates()));
+        return steps;
     }
 
     /** Adds a call's state to the types of the join's new input, and to the values that are taken from its output. */

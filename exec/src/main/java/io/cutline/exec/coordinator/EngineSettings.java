@@ -2,7 +2,9 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.exec.exchange.Branching;
+import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.exec.spill.Spill;
+import io.cutline.exec.task.ScanRequest;
 
 /**
  * The limits on one node's queries. An error names the setting that caused it.
@@ -20,7 +22,9 @@ public record EngineSettings(
         long pageBytes,
         Spill.Limits spill,
         long taskRows,
-        Branching branching) {
+        Branching branching,
+        KeyNumbering numbering) {
+
     /** With the usual limits on spilling, sharing and branching. */
     public EngineSettings(long queryMemoryBytes, long nodeMemoryBytes, int cores, long pageBytes) {
         this(
@@ -33,19 +37,43 @@ public record EngineSettings(
                         NodeSetting.QUERY_SPILL.value(),
                         NodeSetting.SPILL_LEAVES_FREE.value()),
                 NodeSetting.TASK_ROWS.value(),
-                Branching.fromSystem());
+                Branching.fromSystem(),
+                KeyNumbering.inForce());
     }
 
     public EngineSettings with(Spill.Limits other) {
-        return new EngineSettings(queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, other, taskRows, branching);
+        return new EngineSettings(
+                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, other, taskRows, branching, numbering);
     }
 
     public EngineSettings withTaskRows(long other) {
-        return new EngineSettings(queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, other, branching);
+        return new EngineSettings(
+                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, other, branching, numbering);
     }
 
     public EngineSettings with(Branching other) {
-        return new EngineSettings(queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, other);
+        return new EngineSettings(
+                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, other, numbering);
+    }
+
+    public EngineSettings with(KeyNumbering other) {
+        return new EngineSettings(
+                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, branching, other);
+    }
+
+    /** With no more memory for a query than this. */
+    EngineSettings within(long bytes) {
+        var lower =
+                new Spill.Limits(Math.min(spill.aboveBytes(), bytes / 4 * 3), spill.diskBytes(), spill.freeDiskBytes());
+        return new EngineSettings(
+                Math.min(queryMemoryBytes, bytes),
+                nodeMemoryBytes,
+                cores,
+                Math.min(pageBytes, bytes / ScanRequest.PAGES_PER_QUERY),
+                lower,
+                taskRows,
+                branching,
+                numbering);
     }
 
     /** As this node's settings say. */
@@ -55,7 +83,7 @@ public record EngineSettings(
                         queryBytes,
                         NodeSetting.NODE_QUERY_MEMORY.value(),
                         NodeSetting.CORES.count(),
-                        Math.min(8 << 20, queryBytes / 128))
+                        Math.min(8 << 20, queryBytes / ScanRequest.PAGES_PER_QUERY))
                 .with(new Spill.Limits(
                         NodeSetting.SPILL_ABOVE.value(),
                         NodeSetting.QUERY_SPILL.value(),

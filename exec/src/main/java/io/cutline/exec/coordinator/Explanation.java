@@ -21,12 +21,15 @@ import java.util.stream.IntStream;
 final class Explanation {
     private final PhysicalPlan physicalPlan;
     private final Engine.Query query;
+    private final NumberedKeys numbering;
     private final Optional<List<ScanReport>> reports;
     private final List<List<String>> tableColumns = new ArrayList<>();
     private final Lines lines = new Lines();
 
     /** @param reports of the scans that ran, for EXPLAIN ANALYZE */
-    Explanation(PhysicalPlan physicalPlan, Engine.Query query, Optional<List<ScanReport>> reports) {
+    Explanation(
+            PhysicalPlan physicalPlan, Engine.Query query, NumberedKeys numbering, Optional<List<ScanReport>> reports) {
+        this.numbering = numbering;
         this.physicalPlan = physicalPlan;
         this.query = query;
         this.reports = reports;
@@ -66,6 +69,12 @@ final class Explanation {
                 lines.add(indent + "Rows of stage " + (replay.table() + 1));
                 yield tableColumns.get(replay.table());
             }
+            case Pipeline.Recursion recursion -> {
+                lines.add(indent + "Rows of stage " + (recursion.table() + 1) + ", and then, with the last round's "
+                        + (recursion.distinct() ? "new " : "") + "rows in their place, of:");
+                pipeline(recursion.step(), indent + "    ");
+                yield tableColumns.get(recursion.table());
+            }
             case TopNPushdown candidates -> candidates(candidates, indent);
             case Pipeline.Union union -> {
                 lines.add(indent + "Union of:");
@@ -103,8 +112,9 @@ final class Explanation {
                 .map(column -> scan.index() + "." + column.name())
                 .toList();
         String estimate = scan.estimate()
-                .map(guess ->
-                        format(", about %,.0f of %,.0f documents pass the filter", guess.rows(), guess.documents()))
+                .map(guess -> format(
+                        ", about %,.0f of %,.0f documents pass the filter",
+                        Math.min(guess.rows(), guess.documents()), guess.documents()))
                 .orElse("");
         lines.add(format("%sScan %s (%d shards%s)", indent, scan.index(), settings.shards(), estimate));
         if (scan.extent().orElse(null) instanceof Pipeline.Shards(int from, int to)) {
@@ -145,6 +155,9 @@ final class Explanation {
             case EXACT -> exact;
             case FILTER -> filter;
             case AUTO -> {
+                if (numbering.of(key.table()).isPresent()) {
+                    yield exact + ", as numbers";
+                }
                 if (rows <= 0) {
                     yield exact;
                 }
@@ -164,7 +177,9 @@ final class Explanation {
         Integer count = sent.lists.get(key);
         return count == null
                 ? "not sent, but checked at the join"
-                : format("keys=%,d in exact batches=%,d", count, Math.ceilDiv(count, cap));
+                : format(
+                        "keys=%,d in exact batches=%,d%s",
+                        count, Math.ceilDiv(count, cap), sent.numbered().contains(key) ? ", as numbers" : "");
     }
 
     private void actual(ScanReport report, String indent) {

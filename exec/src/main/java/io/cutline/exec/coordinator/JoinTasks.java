@@ -1,20 +1,26 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.memory.Memory;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Exchange;
 import io.cutline.exec.exchange.RemoteWork;
 import io.cutline.exec.exchange.RemoteWork.Answer;
+import io.cutline.exec.keys.KeyField;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.Context;
+import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Traffic;
+import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.plan.physical.Step;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +38,12 @@ import java.util.stream.Stream;
 final class JoinTasks {
     /** Each task sends its keys to every node that holds the other side. */
     private static final int MOST_TASKS = 16;
+    /** To test this many documents against a filter costs about as much as one key costs a coordinator. */
+    private static final int DOCUMENTS_PER_KEY = 32;
+
+    /** A task of a join that is divided by its input looks up this many times {@code cutline.task_rows} rows. */
+    private static final int LOOKUPS_PER_ROW = 10;
+
     /** The replies to one query may together take this share of its memory. */
     private static final int REPLY_SHARE = 3;
     /** An export may take any number of chunks. */
@@ -84,10 +96,18 @@ final class JoinTasks {
 
         @Override
         public CompletableFuture<JoinTask.Reply> send(String node, List<ShardCursor> cursors) {
-            var task = new JoinTask(query, from(cursors), mostBytes);
+            var task = new JoinTask(query, from(cursors), mostBytes, numbering());
             var call = coordinator.host().transport().call(node, JoinTask.RUN, task, TIMEOUT);
             call.thenAccept(reply -> reply.pages().ifPresent(_ -> stragglers.answered(name)));
-            return call;
+            var translated = call.thenCompose(reply -> reply.translated(node, coordinator.translator()));
+            translated.whenComplete((_, _) -> call.cancel(false));
+            return translated;
+        }
+
+        private Optional<KeyField> numbering() {
+            return join.partial().answer().steps().getLast() instanceof Step.Aggregate && !join.isResumable()
+                    ? numberingOf(join)
+                    : Optional.empty();
         }
 
         @Override
@@ -125,7 +145,31 @@ final class JoinTasks {
     Optional<PartitionedJoin> divide(PhysicalPlan physicalPlan, Pipeline pipeline) {
         return PartitionedJoin.of(
                         physicalPlan, pipeline, 2 * coordinator.settings().taskRows())
+<<<<<<< HEAD
                 .filter(partitionedJoin -> mayDivide && count(partitionedJoin) > 1);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                .filter(partitionedJoin -> count(partitionedJoin) > 1);
+=======
+                .filter(partitionedJoin -> count(partitionedJoin) > 1 && !isBetterWhole(partitionedJoin))
+                .or(() -> PartitionedJoin.byInput(physicalPlan, pipeline).filter(join -> count(join) > 1))
+                .filter(join -> WireLevel.canRead(coordinator.level(), PhysicalPlan.class, join.partial()));
+    }
+
+    /** Resumable tasks send filters, which cost by the other side's documents. The whole join can send numbers, which cost by the key. */
+    private boolean isBetterWhole(PartitionedJoin join) {
+        return join.isResumable()
+                && join.input().estimate().map(Estimate::documents).orElse(0.0) > DOCUMENTS_PER_KEY * join.rows()
+                && numberingOf(join).isPresent();
+    }
+
+    private Optional<KeyField> numberingOf(PartitionedJoin join) {
+        if (join.table() == PartitionedJoin.INPUT) {
+            return Optional.empty();
+        }
+        return new NumberedKeys(join.partial(), query, coordinator.settings().numbering(), coordinator.self())
+                .of(join.table())
+                .map(NumberedRows.Wanted::field);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** For EXPLAIN. */
@@ -134,8 +178,10 @@ final class JoinTasks {
                         physicalPlan.tables().stream().map(PhysicalPlan.Table::pipeline),
                         Stream.of(physicalPlan.answer()))
                 .flatMap(pipeline -> divide(physicalPlan, pipeline).stream())
-                .map(partitionedJoin -> "Stage " + (partitionedJoin.table() + 1) + " and its join are divided among "
-                        + count(partitionedJoin) + " nodes")
+                .map(partitionedJoin -> (partitionedJoin.table() == PartitionedJoin.INPUT
+                                ? "The scan of " + partitionedJoin.scan().index() + " and its joins"
+                                : "Stage " + (partitionedJoin.table() + 1) + " and its join")
+                        + " are divided among " + count(partitionedJoin) + " nodes")
                 .toList();
     }
 
@@ -152,6 +198,16 @@ final class JoinTasks {
 
     private int count(PartitionedJoin partitionedJoin) {
         IndexInfo index = index(partitionedJoin);
+        if (partitionedJoin.table() == PartitionedJoin.INPUT) {
+            // Each task repeats the work on the tables, which pays only among more workers than one node should serve.
+            int workers = Math.min(index.groups().size(), holders(index).size());
+            double wanted = partitionedJoin.rows()
+                    / LOOKUPS_PER_ROW
+                    / (double) coordinator.settings().taskRows();
+            return workers <= coordinator.settings().branching().fanOut()
+                    ? 1
+                    : (int) Math.min(Math.min(MOST_TASKS, Math.ceil(Math.sqrt(workers))), Math.ceil(wanted));
+        }
         int most = Math.min(
                 MOST_TASKS, Math.min(index.settings().shards(), holders(index).size()));
         return (int)
@@ -237,22 +293,42 @@ final class JoinTasks {
         var stragglers = new Stragglers(count, coordinator.host().scheduler()::nanoTime);
         List<Assignment> tasks = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            Pipeline.Shards range = new Pipeline.Shards(shards * i / count, shards * (i + 1) / count);
-            String node = index.groupOf((range.from() + range.to()) / 2).readers().stream()
+            boolean byInput = partitionedJoin.table() == PartitionedJoin.INPUT;
+            Pipeline.Shards range = byInput
+                    ? wholeGroups(index, i, count)
+                    : new Pipeline.Shards(shards * i / count, shards * (i + 1) / count);
+            // Where a range lies on several nodes, coordinators choose different ones, or the same few would run every
+            // task.
+            int home = byInput || holders.size() > 2 * count
+                    ? range.from() + index.shardOf(coordinator.self()) % (range.to() - range.from())
+                    : (range.from() + range.to()) / 2;
+            String node = index.groupOf(home).readers().stream()
                     .filter(free::contains)
                     .findFirst()
                     .orElse(free.getFirst());
             free.remove(node);
             String standIn = holders.get((holders.indexOf(node) + 1) % holders.size());
-            String name = "Task " + (i + 1) + " of " + count + " of stage " + (partitionedJoin.table() + 1);
+            String name = "Task " + (i + 1) + " of " + count + " of "
+                    + (byInput ? index.name() : "stage " + (partitionedJoin.table() + 1));
             tasks.add(new Assignment(name, partitionedJoin, range, List.of(node, standIn), mostBytes, stragglers));
         }
         return tasks;
     }
 
+    /** Two tasks that shared a group would both send its worker all their keys. */
+    private static Pipeline.Shards wholeGroups(IndexInfo index, int task, int count) {
+        int[] starts = IntStream.concat(
+                        index.groups().stream().mapToInt(GroupInfo::firstShard),
+                        IntStream.of(index.settings().shards()))
+                .sorted()
+                .toArray();
+        int groups = index.groups().size();
+        return new Pipeline.Shards(starts[groups * task / count], starts[groups * (task + 1) / count]);
+    }
+
     private void note(Assignment assignment, Answer<JoinTask.Reply> chunk) {
         JoinTask.Reply reply = chunk.reply();
-        stats = stats.plus(reply.stats()).plus(new Execution.Stats(0, Map.of(), reply.bytes(), 0, 0, 0));
+        stats = stats.plus(reply.statsWithPages());
         List<String> tried = assignment.nodes.subList(0, assignment.nodes.indexOf(chunk.node()) + 1);
         assignment.movedChunks += tried.size() - 1;
         explain(assignment.name + ", on " + String.join(", then ", tried) + ":", reply.analysis());

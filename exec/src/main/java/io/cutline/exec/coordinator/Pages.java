@@ -46,7 +46,7 @@ final class Pages implements AutoCloseable {
 
     private CompletableFuture<ScanReply> askHere(ScanRequest request) {
         if (!Thread.currentThread().equals(starting)) {
-            return coordinator.worker().start(request, true);
+            return coordinator.worker().start(request);
         }
         starting = null;
         CompletableFuture<ScanReply> reply = new CompletableFuture<>();

@@ -1,10 +1,13 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.BuildSide;
+import io.cutline.exec.operator.ConciseTable;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.HashBuilder;
+import io.cutline.exec.operator.NewRows;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.logical.Plan;
@@ -15,17 +18,32 @@ import io.cutline.plan.physical.Step;
 import io.cutline.plan.physical.TopNPushdown;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Runs the pipelines of one physical plan, and fills each table when it is first needed. For the query's own thread. */
 final class PipelineRunner {
+
+    /** What the query keeps of each scan that it has run, for its statistics. */
+    private static final long BYTES_PER_REPORT = 16 << 10;
+
+    /** Hears of tables as they fill, and may throw to end the run. */
+    interface Observer {
+        Observer NONE = (_, _, _) -> {};
+
+        void observe(int table, long rows, boolean complete);
+    }
 
     private final PhysicalPlan physicalPlan;
     private final Scans scans;
     private final JoinTasks tasks;
     private final Context context;
     private final Map<Integer, HashBuilder> filled = new HashMap<>();
+    private Observer observer = Observer.NONE;
 
     PipelineRunner(
             PhysicalPlan physicalPlan, Scans scans, JoinTasks tasks, Memory memory, Spill spill, Runnable checkpoint) {
@@ -35,10 +53,47 @@ final class PipelineRunner {
         context = new Context(memory, checkpoint, this::table, Optional.of(spill));
     }
 
+    void reportTo(Observer other) {
+        observer = other;
+    }
+
+    /**
+     * Takes over the tables that another runner has filled, as far as the two plans agree from the start, and frees the rest. A table
+     * depends only on those before it, so it comes with all that its rows were filtered by.
+     */
+    void adopt(PipelineRunner other) {
+        List<PhysicalPlan.Table> ours = physicalPlan.tables();
+        List<PhysicalPlan.Table> theirs = other.physicalPlan.tables();
+        for (int i = 0; i < Math.min(ours.size(), theirs.size()) && ours.get(i).isFilledAs(theirs.get(i)); i++) {
+            if (other.filled.containsKey(i)) {
+                filled.put(i, other.filled.remove(i));
+            }
+        }
+        other.filled.values().forEach(HashBuilder::close);
+    }
+
     void run(Pipeline pipeline, Sink out) {
+<<<<<<< HEAD
         tasks.divide(physicalPlan, pipeline)
                 .filter(_ -> pipeline.steps().reversed().stream().noneMatch(this::isShutGate))
                 .ifPresentOrElse(partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, out));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        tasks.divide(physicalPlan, pipeline)
+                .ifPresentOrElse(partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, out));
+=======
+        run(pipeline, Scans.Reader.PLAIN, out);
+    }
+
+    private void run(Pipeline pipeline, Scans.Reader reader, Sink out) {
+        Optional<TopGroups> top = TopGroups.of(physicalPlan, pipeline, scans.isForced());
+        if (top.isEmpty()) {
+            tasks.divide(physicalPlan, pipeline)
+                    .ifPresentOrElse(
+                            partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, reader, out));
+        } else if (!top.get().answer(scans, context, out)) {
+            runWhole(pipeline, reader, out);
+        }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         for (Step step : pipeline.steps()) {
             if (step instanceof Step.Probe probe && filled.containsKey(probe.table())) {
                 filled.remove(probe.table()).close();
@@ -56,8 +111,12 @@ final class PipelineRunner {
 
     /** Runs a pipeline with these rows as one of its tables. */
     void runWith(int table, HashBuilder rows, Pipeline pipeline, Sink out) {
+        // What is filled meanwhile holds only for these rows, so no other plan may take it over.
+        Observer paused = observer;
+        observer = Observer.NONE;
         filled.put(table, rows);
         run(pipeline, out);
+        observer = paused;
         filled.remove(table);
     }
 
@@ -73,18 +132,63 @@ final class PipelineRunner {
                 other, scans, tasks, context.memory(), context.spill().orElseThrow(), context.checkpoint());
     }
 
-    private void runWhole(Pipeline pipeline, Sink out) {
+    private void runWhole(Pipeline pipeline, Scans.Reader reader, Sink out) {
         List<Step> steps = pipeline.steps();
+        fillSideBySide(steps);
         int empty = lastEmptyJoin(steps);
+        Optional<DeepOffset> deep = DeepOffset.of(pipeline, scans.isForced());
         if (empty >= 0) {
             context.open(steps.subList(empty, steps.size()), out).finish();
+        } else if (deep.isPresent()) {
+            deep.get().run(scans, context, reader, out);
         } else if (pipeline.source() instanceof Pipeline.Scan scan) {
-            scans.run(scan, List.of(), EarlyAggregate.rewrite(steps, physicalPlan, this::table), context, out);
+            scans.run(
+                    scan,
+                    List.of(),
+                    EarlyAggregate.rewrite(
+                            BoundBuckets.limitEarly(steps, context), physicalPlan, context, scans::canSend),
+                    context,
+                    reader,
+                    out);
         } else {
             Sink sink = context.open(steps, out);
             feed(pipeline.source(), sink);
             sink.finish();
         }
+    }
+
+    /** A large table that is only looked up needs no other, so it is filled while the first join's is. */
+    private void fillSideBySide(List<Step> steps) {
+        List<Step.Probe> probes = steps.stream()
+                .flatMap(step -> step instanceof Step.Probe probe ? Stream.of(probe) : Stream.empty())
+                .filter(probe -> !filled.containsKey(probe.table()))
+                .toList();
+        OptionalInt lookedUp = probes.stream()
+                .skip(1)
+                .filter(Step.Probe::isLookup)
+                .mapToInt(Step.Probe::table)
+                .filter(table -> physicalPlan.tables().get(table).pipeline().needsNoTable())
+                .findFirst();
+        lookedUp.ifPresent(number -> {
+            Map<Integer, HashBuilder> aside = new ConcurrentHashMap<>();
+            try {
+                scans.sideBySide(
+                        checkpoint -> {
+                            var runner = new PipelineRunner(
+                                    physicalPlan,
+                                    scans,
+                                    tasks,
+                                    context.memory(),
+                                    context.spill().orElseThrow(),
+                                    checkpoint);
+                            runner.table(number);
+                            aside.putAll(runner.filled);
+                        },
+                        () -> table(probes.getFirst().table()));
+            } finally {
+                filled.putAll(aside);
+            }
+        });
     }
 
     /** The last join whose table has no keys and whose input therefore need not be read, or -1. */
@@ -114,16 +218,62 @@ final class PipelineRunner {
                     run(candidates.whole(), new Branch(sink));
                 }
             }
+            case Pipeline.Recursion recursion -> recurse(recursion, new Branch(sink));
             case Pipeline.Scan _ -> throw new IllegalArgumentException("a scan takes its steps with it");
+        }
+    }
+
+    /** Each round's rows go on at once, so a LIMIT can end a recursion that has no end of its own. */
+    private void recurse(Pipeline.Recursion recursion, Branch out) {
+        PhysicalPlan.Table seed = physicalPlan.tables().get(recursion.table());
+        try (NewRows unseen = new NewRows(seed.types(), context)) {
+            HashBuilder last = null;
+            boolean[] anyRows = {true};
+            while (anyRows[0] && out.wanted()) {
+                context.checkpoint().run();
+                anyRows[0] = false;
+                HashBuilder round = new HashBuilder(seed.types(), List.of(), context);
+                Sink both = given -> {
+                    Batch rows = recursion.distinct() ? unseen.of(given) : given;
+                    anyRows[0] |= rows.rows() > 0;
+                    return rows.rows() == 0 || (round.accept(rows) && out.accept(rows));
+                };
+                int reports = scans.reports().size();
+                if (last == null) {
+                    run(seed.pipeline(), both);
+                } else {
+                    runWith(recursion.table(), last, recursion.step(), both);
+                    last.close();
+                }
+                context.memory().add(BYTES_PER_REPORT * (scans.reports().size() - reports));
+                round.finish();
+                last = round;
+            }
+            last.close();
         }
     }
 
     private BuildSide table(int number) {
         if (!filled.containsKey(number)) {
             PhysicalPlan.Table table = physicalPlan.tables().get(number);
-            HashBuilder hashBuilder = new HashBuilder(table.types(), table.keys(), context);
-            run(table.pipeline(), hashBuilder);
+            HashBuilder hashBuilder = new HashBuilder(table.types(), table.keys(), context, table.concise());
+            hashBuilder.reportTo(rows -> observer.observe(number, rows, false));
+            try {
+                run(table.pipeline(), scans.readerOf(physicalPlan, number), hashBuilder);
+            } catch (RuntimeException e) {
+                hashBuilder.close();
+                throw e;
+            }
             filled.put(number, hashBuilder);
+            if (hashBuilder.table() instanceof ConciseTable made) {
+                scans.note(String.format(
+                        Locale.ROOT,
+                        "Stage %d: a concise array table of %,d keys in %,d bytes",
+                        number + 1,
+                        made.keyCount(),
+                        made.sizeInBytes()));
+            }
+            observer.observe(number, hashBuilder.rowCount(), true);
         }
         return filled.get(number).table();
     }

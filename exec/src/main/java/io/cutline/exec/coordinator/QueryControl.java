@@ -2,18 +2,20 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.cpu.CpuScheduler;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Lets any thread stop a query, whether its own thread is computing or waiting. It uses no interrupt, which would close files. */
 final class QueryControl {
     private volatile CutlineException reason;
-    private volatile CompletableFuture<?> watched = new CompletableFuture<>();
+    private final Queue<CompletableFuture<?>> watched = new ConcurrentLinkedQueue<>();
 
     synchronized void cancel(CutlineException why) {
         if (reason == null) {
             reason = why;
-            watched.completeExceptionally(why);
+            watched.forEach(future -> future.completeExceptionally(why));
         }
     }
 
@@ -29,9 +31,10 @@ final class QueryControl {
         }
     }
 
-    /** Makes the future fail if the query is cancelled before another is watched. */
+    /** Makes the future fail if the query is cancelled before it ends. */
     <T> CompletableFuture<T> watch(CompletableFuture<T> future) {
-        watched = future;
+        watched.removeIf(CompletableFuture::isDone);
+        watched.add(future);
         if (reason != null) {
             future.completeExceptionally(reason);
         }

@@ -14,10 +14,12 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Admission;
-import io.cutline.exec.admission.BigQueries;
 import io.cutline.exec.admission.ColdStart;
+import io.cutline.exec.admission.Permit;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.exchange.Relay;
+import io.cutline.exec.keys.KeyNumbering;
+import io.cutline.exec.keys.Translator;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
 import io.cutline.plan.physical.Binding;
@@ -29,11 +31,16 @@ import io.cutline.shard.ShardStore;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** A node's join engine: the coordinator of its own queries, and a worker for every node's. */
@@ -50,6 +57,9 @@ public final class QueryEngine implements Engine, AutoCloseable {
             return health.transport();
         }
     }
+
+    private static final Duration COUNT_COORDINATORS_EVERY = Duration.ofSeconds(5);
+    private static final CompilationMXBean COMPILER = ManagementFactory.getCompilationMXBean();
 
     private final Coordinator coordinator;
     private final MemoryPool pool;
@@ -70,25 +80,52 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
         Supplier<Memory> accounts = () -> memory.forQuery(settings.spill().aboveBytes(), settings.queryMemoryBytes());
         SpillFolder spillFolder = new SpillFolder(host.spillFolder());
+<<<<<<< HEAD
         Worker worker = new Worker(host.shards(), host.store(), host.scheduler(), accounts, cpu, settings.pageBytes());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        CpuScheduler cpu = new CpuScheduler(settings.cores());
+        Worker worker = new Worker(host.shards(), host.store(), host.scheduler(), accounts, cpu, settings.pageBytes());
+=======
+        Translator translator = new Translator(
+                host.transport(),
+                host.scheduler(),
+                host.store().dictionaries(),
+                cpu.executor(Priority.NORMAL),
+                settings.numbering() == KeyNumbering.RANDOM ? Optional.of(new Random()) : Optional.empty());
+        translator.serve();
+        translator.report(meters);
+        Worker worker = new Worker(
+                host.shards(), host.store(), translator, host.scheduler(), accounts, cpu, settings.pageBytes());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         worker.serve(host.transport());
-        BigQueries big = new BigQueries(memory, settings.nodeMemoryBytes());
         admission = new Admission(
                 host.transport().self(),
                 settings.cores(),
                 host.scheduler(),
                 cpu::delay,
-                () -> big.waiting() > 0,
-                ColdStart.ofFreshNode());
+                new ColdStart(QueryEngine::compilerNanos, cpu::usedNanos));
+        host.scheduler()
+                .repeat(
+                        COUNT_COORDINATORS_EVERY,
+                        () -> admission.shareAmong(host.catalog().state().nodes().values().stream()
+                                .filter(node -> node.up() && node.traits().coordinates())
+                                .count()));
         coordinator = new Coordinator(
                 host,
                 settings,
                 new ExchangeManager(
-                        host.health(), host.scheduler(), host.catalog(), settings.branching(), admission::heard),
+                        host.health(),
+                        host.scheduler(),
+                        host.catalog(),
+                        settings.branching(),
+                        translator,
+                        admission::heard),
                 worker,
+                translator,
                 new SampleCache(pool.child(MemoryUse.PLANS)),
                 new IdleCursors(pool.child(MemoryUse.QUERIES), host.scheduler()),
-                big,
+                () -> Permit.forQuery(admission, memory, settings.nodeMemoryBytes()),
+                () -> Permit.forTask(admission, memory, settings.nodeMemoryBytes()),
                 cpu,
                 accounts,
                 spillFolder,
@@ -96,18 +133,17 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 meters.counter("cutline.scan.retries"),
                 meters.counter("cutline.scan.hedges"));
         Relay relay = new Relay(
-                coordinator.exchanges(),
-                request -> worker.start(request, true),
-                cpu.executor(Priority.NORMAL),
-                accounts,
-                settings.pageBytes());
+                coordinator.exchanges(), worker::start, cpu.executor(Priority.NORMAL), accounts, settings.pageBytes());
         relay.serve();
-        host.transport().serve(JoinTask.RUN, (_, task) -> task.start(coordinator));
+        host.transport()
+                .serve(
+                        JoinTask.RUN,
+                        (_, task) -> task.start(coordinator.within(task.query().memoryLimit())));
         Gauge.builder("cutline.query.spill", spillFolder::bytes)
                 .baseUnit("bytes")
                 .register(meters);
-        Gauge.builder("cutline.queries.running", big::running).register(meters);
-        Gauge.builder("cutline.queries.queued", () -> admission.waiting() + big.waiting())
+        Gauge.builder("cutline.queries.running", admission::executing).register(meters);
+        Gauge.builder("cutline.queries.queued", () -> admission.waiting() + admission.waitingForMemory())
                 .register(meters);
         FunctionCounter.builder("cutline.queries.refused", admission, Admission::refused)
                 .register(meters);
@@ -117,11 +153,17 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Gauge.builder("cutline.admission.window", admission::longWindow)
                 .tag("queries", "long")
                 .register(meters);
+        Gauge.builder("cutline.compiler.share", admission::compilerShare).register(meters);
         Gauge.builder("cutline.tasks.runnable", cpu::runnable).register(meters);
         Gauge.builder("cutline.cursors.idle", coordinator.idleCursors()::count).register(meters);
         Gauge.builder("cutline.scans.running", worker::runningScans).register(meters);
         Gauge.builder("cutline.fragments.held", () -> worker.fragmentsHeld() + relay.fragmentsHeld())
                 .register(meters);
+    }
+
+    /** A JVM that only interprets has no compiler. */
+    private static long compilerNanos() {
+        return COMPILER == null ? 0 : TimeUnit.MILLISECONDS.toNanos(COMPILER.getTotalCompilationTime());
     }
 
     @Override
@@ -131,7 +173,11 @@ public final class QueryEngine implements Engine, AutoCloseable {
 
     @Override
     public Execution start(Query query) {
-        return new QueryRun(coordinator, query, coordinator.bigQueries().forQuery(), Subqueries::plan);
+        return new QueryRun(
+                coordinator.within(query.memoryLimit()),
+                query,
+                coordinator.queryPermits().get(),
+                Subqueries::plan);
     }
 
     @Override
@@ -141,8 +187,17 @@ public final class QueryEngine implements Engine, AutoCloseable {
             Scans scans = new Scans(coordinator, query, control, memory, false, Optional.empty());
             PhysicalPlan physicalPlan = scans.plan(query.plan(), unknown -> unknown);
             List<String> lines = new ArrayList<>(Subqueries.forecast(query, scans));
+<<<<<<< HEAD
             lines.addAll(new Explanation(physicalPlan, query, Optional.empty()).lines());
             lines.addAll(new JoinTasks(coordinator, query, control, () -> {}, true).forecast(physicalPlan));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            lines.addAll(new Explanation(physicalPlan, query, Optional.empty()).lines());
+            lines.addAll(new JoinTasks(coordinator, query, control, () -> {}).forecast(physicalPlan));
+=======
+            lines.addAll(
+                    new Explanation(physicalPlan, query, scans.numberedKeys(physicalPlan), Optional.empty()).lines());
+            lines.addAll(new JoinTasks(coordinator, query, control, () -> {}).forecast(physicalPlan));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             return lines;
         }
     }
@@ -167,7 +222,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Pipeline pipeline =
                 new Pipeline(new Pipeline.Scan(index, spec, List.of(), Optional.empty(), Optional.empty()), List.of());
         return new QueryRun(
-                coordinator, query, coordinator.bigQueries().forQuery(), _ -> new PhysicalPlan(List.of(), pipeline));
+                coordinator, query, coordinator.queryPermits().get(), _ -> new PhysicalPlan(List.of(), pipeline));
     }
 
     /** Gives rows that are already known as a query would. Throws if there is no memory for them. */

@@ -10,11 +10,12 @@ import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.admission.Permit;
 import io.cutline.exec.operator.RowCollector;
-import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.Replanner;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
  * One query. It runs on a virtual thread of its own, so that operators can push rows to a caller that pulls them.
  *
  * <p>Until it has given a row, a query that finds memory short may drop all that it holds, queue, and start over at the same cut.
+ * Until then it may also change to a better plan, if a table is far from its estimate.
  */
 final class QueryRun extends BufferedExecution {
     private final Engine.Query query;
@@ -143,6 +145,29 @@ final class QueryRun extends BufferedExecution {
         return attempt.analysis.get();
     }
 
+<<<<<<< HEAD
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    @Override
+    public void close() {
+        cancel(ErrorCode.CANCELLED.error("the query was closed"));
+    }
+
+=======
+    @Override
+    public void close() {
+        cancel(ErrorCode.CANCELLED.error("the query was closed"));
+    }
+
+    /** Ends the run of a plan that another has replaced. */
+    private static final class PlanChanged extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        PlanChanged() {
+            super(null, null, false, false);
+        }
+    }
+
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private final class Attempt {
         private final Memory memory = coordinator.accounts().get();
         private final Spill spill =
@@ -159,12 +184,45 @@ final class QueryRun extends BufferedExecution {
         void run() {
             try (memory;
                     spill) {
+<<<<<<< HEAD
                 Effort.under(control::checkpoint, this::planAndRun);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                control.checkpoint();
+                Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
+                PhysicalPlan physicalPlan = planner.apply(subqueries);
+                analysis = () -> Stream.of(
+                                subqueries.analysis(),
+                                new Explanation(physicalPlan, query, Optional.of(scans.reports())).lines(),
+                                tasks.analysis())
+                        .flatMap(List::stream)
+                        .toList();
+                run(physicalPlan, this::answer);
+=======
+                control.checkpoint();
+                Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
+                PipelineRunner last = null;
+                for (PhysicalPlan next = planner.apply(subqueries); ; ) {
+                    PipelineRunner runner = runnerFor(next);
+                    if (last != null) {
+                        runner.adopt(last);
+                    }
+                    last = runner;
+                    subqueries.replanner().ifPresent(replanner -> runner.reportTo(changingPlans(replanner)));
+                    explain(subqueries, next);
+                    try {
+                        runner.run(next.answer(), this::answer);
+                        return;
+                    } catch (PlanChanged _) {
+                        next = subqueries.replanner().orElseThrow().current();
+                    }
+                }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             } finally {
                 place.leave();
             }
         }
 
+<<<<<<< HEAD
         private void planAndRun() {
             control.checkpoint();
             Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
@@ -181,11 +239,45 @@ final class QueryRun extends BufferedExecution {
         private void run(PhysicalPlan physicalPlan, Sink out) {
             new PipelineRunner(physicalPlan, scans, tasks, memory, spill, this::checkpoint)
                     .run(physicalPlan.answer(), out);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        private void run(PhysicalPlan physicalPlan, Sink out) {
+            new PipelineRunner(physicalPlan, scans, tasks, memory, spill, this::checkpoint)
+                    .run(physicalPlan.answer(), out);
+=======
+        private PipelineRunner.Observer changingPlans(Replanner replanner) {
+            return (table, rows, complete) -> {
+                double expected = replanner.current().tables().get(table).expectedRows();
+                if (!answering && replanner.observe(table, rows, complete)) {
+                    scans.note(String.format(
+                            Locale.ROOT,
+                            "Planned again, since a stage had %s%,d rows where %,.0f were expected",
+                            complete ? "" : "at least ",
+                            rows,
+                            expected));
+                    throw new PlanChanged();
+                }
+            };
+        }
+
+        private void explain(Subqueries subqueries, PhysicalPlan plan) {
+            analysis = () -> Stream.of(
+                            subqueries.analysis(),
+                            new Explanation(plan, query, scans.numberedKeys(plan), Optional.of(scans.reports()))
+                                    .lines(),
+                            scans.notes(),
+                            tasks.analysis())
+                    .flatMap(List::stream)
+                    .toList();
+        }
+
+        private PipelineRunner runnerFor(PhysicalPlan plan) {
+            return new PipelineRunner(plan, scans, tasks, memory, spill, this::checkpoint);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
 
         private Batch rowOf(PhysicalPlan subquery) {
             RowCollector rows = new RowCollector(memory);
-            run(subquery, rows);
+            runnerFor(subquery).run(subquery.answer(), rows);
             return rows.batches().getFirst();
         }
 

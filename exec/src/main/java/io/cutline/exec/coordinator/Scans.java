@@ -1,21 +1,33 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.ExchangeManager;
+import io.cutline.exec.keys.KeyField;
+import io.cutline.exec.keys.KeyNumbering;
+import io.cutline.exec.operator.BuildSide;
+import io.cutline.exec.operator.ConciseTable;
 import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.HashBuilder;
+import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.operator.SpilledTable;
 import io.cutline.exec.task.Fragment;
+import io.cutline.exec.task.KeyLists;
+import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Sample;
 import io.cutline.exec.task.ScanReply;
@@ -23,22 +35,28 @@ import io.cutline.exec.task.Traffic;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.PlanSize;
 import io.cutline.plan.physical.Binding;
+import io.cutline.plan.physical.ColumnStatistics;
 import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.LateKey;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.PhysicalPlanner;
 import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.Replanner;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.StageSplit;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -50,6 +68,8 @@ final class Scans implements PhysicalPlanner.Counts {
     /** Documents are spread by a hash of their id, so any few shards are a fair sample of an index. */
     private static final int SAMPLED_SHARDS = 2;
 
+    private static final int FEW_SHARDS_PART = 4;
+
     private static final long MOST_BYTES_SENT = 1L << 30;
     /** Every worker holds what is sent, for all the coordinators at once, and cannot spill it. */
     private static final int SHARE_SENT = 6;
@@ -59,7 +79,28 @@ final class Scans implements PhysicalPlanner.Counts {
     /** A worker joins a whole batch before it sees that its page is full. */
     private static final int MOST_MATCHES_SENT = 64;
 
+<<<<<<< HEAD
     private static final long MOST_UNCHARGED_PLAN_BYTES = 8 << 10;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** So many rows of a table are read in order from the start, since they are unlikely to fit in a page. */
+    private static final int MANY_ROWS = 100_000;
+
+    /** To fetch a row and join it here takes about as long as to send a table that takes so many bytes in memory. */
+    private static final int BYTES_PER_FETCHED_ROW = 24;
+
+    /** Relays make the further copies of a table, side by side. */
+    private static final int MOST_COPIES_FELT = 16;
+
+    /**
+     * What is known of whoever takes a pipeline's rows.
+     *
+     * @param bound as in {@link Fragment}
+     */
+    record Reader(Optional<NumberedRows.Wanted> numbering, double expectedRows, Optional<Expr.Literal> bound) {
+        static final Reader PLAIN = new Reader(Optional.empty(), 0, Optional.empty());
+    }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     private final Coordinator coordinator;
     private final Engine.Query query;
@@ -70,7 +111,12 @@ final class Scans implements PhysicalPlanner.Counts {
     private final long mostBytesSent;
     private final long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
+    private final List<String> notes = new CopyOnWriteArrayList<>();
     private volatile boolean draining;
+
+    /** Only one thread can wait for an idle reader. */
+    private volatile boolean onTwoThreads;
+
     private volatile List<ShardCursor> unread = List.of();
 
     /**
@@ -96,11 +142,18 @@ final class Scans implements PhysicalPlanner.Counts {
 
     /** @param subresults as in {@link Binding} */
     PhysicalPlan plan(Plan plan, Function<Expr.Subresult, Expr> subresults) {
+<<<<<<< HEAD
         long boundBytes = PlanSize.of(plan, query.params()).heapBytes();
         memory.add(boundBytes > MOST_UNCHARGED_PLAN_BYTES ? boundBytes : 0);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+        return planner(plan, subresults).current();
+    }
+
+    Replanner planner(Plan plan, Function<Expr.Subresult, Expr> subresults) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         boolean alwaysFilter = query.dynamicFilterMode() == Engine.DynamicFilterMode.FILTER;
-        return PhysicalPlanner.plan(
-                plan, new Binding(query.params(), nowMicros, subresults, memory), this, alwaysFilter);
+        return new Replanner(plan, new Binding(query.params(), nowMicros, subresults, memory), this, alwaysFilter);
     }
 
     /** Counts on this node's own replicas, which takes no round trip. A node that has none uses its samples, or asks. */
@@ -124,14 +177,23 @@ final class Scans implements PhysicalPlanner.Counts {
     }
 
     @Override
-    public Vector someValues(String name, Column column, int most) {
-        var spec = new ScanSpec(List.of(column), Expr.TRUE, List.of(), List.of(0));
-        try (Memory held = memory.part()) {
-            RowCollector rows = new RowCollector(held);
-            new SampledShard(query.indices().get(name))
-                    .run(Fragment.Goal.ROWS, spec, List.of(new Step.Limit(0, most)), rows);
-            return rows.drain(List.of(column.type())).column(0);
-        }
+    public ColumnStatistics statistics(String name, Column column, double documents) {
+        IndexInfo index = query.indices().get(name);
+        return coordinator.samples().statistics(new Fragment.Target(index), column, documents, new SampledShard(index));
+    }
+
+    NumberedKeys numberedKeys(PhysicalPlan plan) {
+        return new NumberedKeys(
+                plan,
+                query,
+                lowMemory ? KeyNumbering.OFF : coordinator.settings().numbering(),
+                coordinator.self());
+    }
+
+    /** For the pipeline that fills a table. */
+    Reader readerOf(PhysicalPlan plan, int table) {
+
+        return new Reader(numberedKeys(plan).of(table), plan.tables().get(table).expectedRows(), Optional.empty());
     }
 
     /**
@@ -144,49 +206,79 @@ final class Scans implements PhysicalPlanner.Counts {
             List<ScanSpec.BloomPredicate> bloomPredicates,
             List<Step> steps,
             Context context,
+            Reader reader,
             Sink out) {
         IndexInfo index = query.indices().get(scan.index());
-        IntFunction<JoinTable> tables = table -> (JoinTable) context.tables().apply(table);
+        IntFunction<InMemoryTable> tables =
+                table -> (InMemoryTable) context.tables().apply(table);
         boolean resumable = scan.extent().orElse(null) instanceof Pipeline.Rest;
         long mostBytes = resumable ? 0 : mostBytesSent;
-        IntPredicate sendable =
-                table -> context.tables().apply(table) instanceof JoinTable held && held.sizeInBytes() <= mostBytes;
-        IntPredicate hasHotKey = table -> tables.apply(table).rowsOfEachKey().anyMatch(rows -> rows > MOST_MATCHES_SENT)
-                || tables.apply(table).hasWideValue();
+        IntPredicate sendable = table -> context.tables().apply(table) instanceof InMemoryTable held
+                && held.sizeInBytes() <= mostBytes
+                && repaysSending(held, table, steps, scan);
+        IntPredicate hasHotKey =
+                table -> tables.apply(table).rowsOfRepeatedKeys().anyMatch(rows -> rows > MOST_MATCHES_SENT)
+                        || tables.apply(table).hasWideValue();
         var choice = new DynamicFilterChoice(
                 scan,
                 context.tables(),
                 query.dynamicFilterMode(),
-                spec -> estimate(scan.index(), spec).rows());
+                spec -> estimate(scan.index(), spec).rows(),
+                column -> scan.estimate()
+                        .filter(_ -> !column.equals(Column.ID))
+                        .map(size -> statistics(scan.index(), column, size.documents())
+                                .distinct())
+                        .orElse(Double.POSITIVE_INFINITY));
         SentKeys keys = choice.choose(
                 split(steps, sendable, hasHotKey).joinedOnWorkers(),
                 index.settings().maxTermsCount(),
                 mostBytes);
         addSpilledKeys(scan, context, keys);
         StageSplit split = split(steps, sendable.and(table -> !keys.unsent().contains(table)), hasHotKey);
-        Sink sink = context.open(split.onCoordinator(), out);
+        Optional<KeyFilter> late =
+                lateKey(scan.spec(), keys, tables, index.settings().maxTermsCount());
+        List<KeyFilter> lists = List.copyOf(keys.lists().keySet());
+        StageSplit planned = late.map(key -> LateKey.rewrite(
+                        split,
+                        scan.spec().output().indexOf(key.column()),
+                        key.table(),
+                        table -> context.tables().apply(table).width()))
+                .orElse(split);
+        StageSplit running = OlderWorkers.fit(
+                planned,
+                coordinator.host().catalog().state(),
+                onWorkers -> fragment(index, scan.spec(), lists, onWorkers, late, reader.bound(), tables));
+        Optional<NumberedRows.Wanted> numbering =
+                reader.numbering().flatMap(wanted -> NumberedKeys.onWorkers(wanted, running.onCoordinator()));
+        boolean ordered = keys.total() == 0
+                && reader.expectedRows() > MANY_ROWS
+                && (numbering.isPresent() || running.onWorkers().stream().allMatch(Step.Project.class::isInstance));
+        Sink sink = context.open(running.onCoordinator(), out);
         try (Memory held = memory.part()) {
             Fragment fragment = fragment(
                     index,
-                    scan.spec()
+                    RangeFilters.addTo(scan.spec(), steps, context, held)
                             .withBloomPredicates(
                                     Stream.concat(bloomPredicates.stream(), keys.bloomPredicates().stream())
                                             .toList()),
-                    List.copyOf(keys.lists().keySet()),
-                    split.onWorkers(),
+                    lists,
+                    running.onWorkers(),
+                    late,
+                    reader.bound(),
                     tables);
             ScanReport report = new ScanReport(scan, split, keys);
             reports.add(report);
-            Packed packed = pack(fragment, held);
+            Function<List<ShardCursor>, ExchangeManager.Job> jobs = jobs(index, fragment, numbering, ordered, held);
             for (List<ShardCursor> rest = cursors(index, scan); !rest.isEmpty(); ) {
-                Pages pages = open(index, rest, fragment, packed, held);
+                Pages pages = new Pages(coordinator, control, jobs.apply(rest), held);
                 report.follow(pages.exchange()::traffic);
                 rest = feedAll(pages, !resumable, rows -> {
                     report.received(rows);
                     if (resumable && draining) {
                         pages.exchange().drain();
                     }
-                    return context.emit(rows, sink);
+                    // A table would only put the pieces of a large page together again.
+                    return sink instanceof HashBuilder ? sink.accept(rows) : context.emit(rows, sink);
                 });
                 unread = pages.exchange().unread();
                 if (!rest.isEmpty()) {
@@ -198,9 +290,94 @@ final class Scans implements PhysicalPlanner.Counts {
         sink.finish();
     }
 
+    /**
+     * Runs the first on a second thread of this query, and the other here. Both have ended when it returns or throws. It runs
+     * neither if the query is short of memory or has a second thread already.
+     *
+     * @param aside is given its checkpoint
+     */
+    void sideBySide(Consumer<Runnable> aside, Runnable here) {
+        Optional<Task> task = CpuScheduler.currentTask().filter(_ -> !onTwoThreads && !lowMemory);
+        if (task.isEmpty()) {
+            return;
+        }
+        onTwoThreads = true;
+        var ended = CompletableFuture.runAsync(
+                () -> aside.accept(control::checkpoint),
+                work -> coordinator.cpu().start(task.get(), work));
+        try {
+            here.run();
+        } finally {
+            CpuScheduler.await(ended.exceptionally(_ -> null));
+            onTwoThreads = false;
+        }
+        control.await(ended);
+    }
+
+    /** Whether workers could be sent this table. */
+    boolean canSend(BuildSide table) {
+        return table instanceof InMemoryTable held && held.sizeInBytes() <= mostBytesSent;
+    }
+
+    /** A table that filters no scan goes to every worker only to save fetching the rows that would meet it. */
+    private boolean repaysSending(InMemoryTable table, int number, List<Step> steps, Pipeline.Scan scan) {
+        IndexInfo index = query.indices().get(scan.index());
+        double share = scan.extent().orElse(null) instanceof Pipeline.Shards(int from, int to)
+                ? (double) (to - from) / index.settings().shards()
+                : 1;
+        double copies = Math.min(MOST_COPIES_FELT, share * index.groups().size());
+        return steps.stream()
+                .noneMatch(step -> step instanceof Step.Probe probe
+                        && probe.table() == number
+                        && probe.isLookup()
+                        && share * (double) probe.lookups() * BYTES_PER_FETCHED_ROW
+                                < (double) table.sizeInBytes() * copies);
+    }
+
+    /** The longest list of text whose column the scan gives once, and does not check again after the shards have. */
+    private static Optional<KeyFilter> lateKey(
+            ScanSpec spec, SentKeys keys, IntFunction<InMemoryTable> tables, int cap) {
+        return keys.lists().keySet().stream()
+                .filter(key -> {
+                    Column column = spec.columns().get(key.column());
+                    return column.type() == Type.TEXT
+                            && !column.equals(Column.ID)
+                            && ((JoinTable) tables.apply(key.table())).hasSingleKey()
+                            && spec.output().contains(key.column())
+                            && spec.output().stream()
+                                            .map(spec.columns()::get)
+                                            .filter(column::equals)
+                                            .count()
+                                    == 1
+                            && (spec.mostTerms() <= cap
+                                    || Exprs.columns(spec.filter()).stream()
+                                            .mapToObj(spec.columns()::get)
+                                            .noneMatch(column::equals));
+                })
+                .max(Comparator.comparing(keys.lists()::get));
+    }
+
     private StageSplit split(List<Step> steps, IntPredicate sendable, IntPredicate hasHotKey) {
         StageSplit split = StageSplit.of(steps, sendable, hasHotKey);
         return lowMemory ? split.withTextMadeOnCoordinator(steps) : split;
+    }
+
+    /**
+     * Some shards that hold about this share of an index, and that other coordinators are unlikely to choose. Empty unless they
+     * are a small part of it, and it lies in several groups.
+     */
+    Optional<Pipeline.Shards> fewShards(String name, double share) {
+        IndexInfo index = query.indices().get(name);
+        int shards = index.settings().shards();
+        int count = (int) Math.ceil(share * shards);
+        int from = Math.min(index.shardOf(coordinator.self()), shards - count);
+        return index.groups().size() >= FEW_SHARDS_PART && FEW_SHARDS_PART * count <= shards
+                ? Optional.of(new Pipeline.Shards(from, from + count))
+                : Optional.empty();
+    }
+
+    int shardsOf(String name) {
+        return query.indices().get(name).settings().shards();
     }
 
     /** From any thread: makes a scan of a {@link Pipeline.Rest} end soon, with every row that it has read handed on. */
@@ -225,28 +402,64 @@ final class Scans implements PhysicalPlanner.Counts {
     }
 
     private static Fragment fragment(
-            IndexInfo index, ScanSpec spec, List<KeyFilter> keys, List<Step> steps, IntFunction<JoinTable> tables) {
+            IndexInfo index,
+            ScanSpec spec,
+            List<KeyFilter> keys,
+            List<Step> steps,
+            Optional<KeyFilter> late,
+            Optional<Expr.Literal> bound,
+            IntFunction<InMemoryTable> tables) {
+        Map<Integer, ConciseTable> concise = new TreeMap<>();
         Map<Integer, JoinTable> sent = new TreeMap<>();
         for (Step step : steps) {
             if (step instanceof Step.Probe probe) {
-                sent.put(probe.table(), tables.apply(probe.table()));
+                switch (tables.apply(probe.table())) {
+                    case JoinTable table -> sent.put(probe.table(), table);
+                    case ConciseTable table -> concise.put(probe.table(), table);
+                }
             }
         }
-        keys.forEach(key ->
-                sent.computeIfAbsent(key.table(), table -> tables.apply(table).keysOnly()));
-        return new Fragment(Fragment.Goal.ROWS, new Fragment.Target(index), spec, keys, sent, List.copyOf(steps));
+        keys.forEach(key -> sent.computeIfAbsent(key.table(), table -> ((JoinTable) tables.apply(table)).keysOnly()));
+        return new Fragment(
+                Fragment.Goal.ROWS,
+                new Fragment.Target(index),
+                spec,
+                keys,
+                sent,
+                List.copyOf(steps),
+                late,
+                bound,
+                concise);
     }
 
-    private static Packed pack(Fragment fragment, Memory held) {
-        Packed packed = Packed.of(Codec.of(Fragment.class), fragment, held);
-        held.add(packed.size());
-        return packed;
-    }
+    /** Encodes the fragment once, for any number of jobs. Keys that can travel as numbers go beside it. */
+    private Function<List<ShardCursor>, ExchangeManager.Job> jobs(
+            IndexInfo index, Fragment fragment, Optional<NumberedRows.Wanted> numbering, boolean ordered, Memory held) {
+        Map<Integer, JoinTable> tables = new TreeMap<>(fragment.tables());
+        Map<Integer, Vector> numbered = new TreeMap<>();
 
-    private Pages open(IndexInfo index, List<ShardCursor> cursors, Fragment fragment, Packed packed, Memory held) {
-        var job =
-                new ExchangeManager.Job(UUID.randomUUID(), index, cursors, packed, fragment.shape(), fragment.merge());
-        return new Pages(coordinator, control, job, held);
+        Map<Integer, Column> met = NumberedKeys.keywordsMet(fragment.scan(), fragment.keys(), fragment.steps());
+        for (int number : met.keySet()) {
+            JoinTable table = tables.get(number);
+            table.numberedKeys().ifPresent(column -> {
+                numbered.put(number, column);
+                tables.put(number, table.withoutKeyColumn());
+            });
+        }
+        KeyLists keys = KeyLists.of(numbered, number -> new KeyField(index.uuid(), met.get(number)));
+        Packed packed = Packed.of(Codec.of(Fragment.class), fragment.withTables(tables), held);
+        held.add(packed.size() + KeyLists.bytesOf(keys.toSend()));
+        return cursors -> new ExchangeManager.Job(
+                UUID.randomUUID(),
+                index,
+                cursors,
+                packed,
+                keys,
+                numbering,
+                ordered,
+                fragment.shape(),
+                fragment.merge(),
+                query.memoryLimit());
     }
 
     /**
@@ -257,7 +470,10 @@ final class Scans implements PhysicalPlanner.Counts {
         try (pages;
                 Memory decoded = memory.part()) {
             while (pages.next().filter(page -> feed(page, sink, decoded)).isPresent()) {
-                if (mayPause && output.isPresent() && output.get().isReaderIdle()) {
+                if (mayPause
+                        && !onTwoThreads
+                        && output.isPresent()
+                        && output.get().isReaderIdle()) {
                     return control.await(pages.exchange().closeAndRewind());
                 }
             }
@@ -295,19 +511,23 @@ final class Scans implements PhysicalPlanner.Counts {
         @Override
         public Sample sample(ScanSpec spec) {
             RowCollector rows = new RowCollector(memory);
-            run(Fragment.Goal.SAMPLE, spec, List.of(), rows);
+            run(Fragment.Goal.SAMPLE, spec, List.of(), cursor, rows);
             return rows.batches().stream().map(Sample::fromRow).reduce(Sample.NONE, Sample::plus);
         }
 
         @Override
-        public void scan(ScanSpec spec, Sink rows) {
-            run(Fragment.Goal.ROWS, spec, List.of(), rows);
+        public void scan(ScanSpec spec, List<Step> steps, int shards, Sink rows) {
+            int first = cursor.getFirst().shard();
+            IntStream some = IntStream.range(first, first + shards)
+                    .map(shard -> shard % index.settings().shards());
+            run(Fragment.Goal.ROWS, spec, steps, cursors(index, some.sorted()), rows);
         }
 
-        void run(Fragment.Goal goal, ScanSpec spec, List<Step> steps, Sink rows) {
-            var fragment = new Fragment(goal, new Fragment.Target(index), spec, List.of(), Map.of(), steps);
+        private void run(Fragment.Goal goal, ScanSpec spec, List<Step> steps, List<ShardCursor> cursors, Sink rows) {
+            var fragment = new Fragment(goal, new Fragment.Target(index), spec, steps);
             try (Memory held = memory.part()) {
-                feedAll(open(index, cursor, fragment, pack(fragment, held), held), false, rows);
+                var job = jobs(index, fragment, Optional.empty(), false, held).apply(cursors);
+                feedAll(new Pages(coordinator, control, job, held), false, rows);
             }
         }
     }
@@ -327,6 +547,24 @@ final class Scans implements PhysicalPlanner.Counts {
     private List<ShardCursor> cursors(IndexInfo index, IntStream shards) {
         long[] seqNos = query.cut().seqNos(index);
         return shards.mapToObj(shard -> ShardCursor.start(shard, seqNos[shard])).toList();
+    }
+
+    int maxTerms(Pipeline.Scan scan) {
+        return query.indices().get(scan.index()).settings().maxTermsCount();
+    }
+
+    @Override
+    public boolean isForced() {
+        return coordinator.settings().numbering().isForced();
+    }
+
+    /** For EXPLAIN ANALYZE. */
+    void note(String line) {
+        notes.add(line);
+    }
+
+    List<String> notes() {
+        return notes;
     }
 
     List<ScanReport> reports() {

@@ -3,6 +3,7 @@ package io.cutline.exec.coordinator;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
 import io.cutline.core.expr.aggregate.Accumulator;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.BuildKey;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Step;
@@ -41,6 +42,9 @@ final class StepText {
                 yield "project " + (columns.isEmpty() ? "no column" : String.join(", ", columns));
             }
             case Step.Hash _ -> "hash " + columns.getFirst();
+            case Step.KeyAtPlace key -> "look up " + columns.get(key.column());
+            case Step.DistinctPlaces places -> "distinct " + columns.get(places.column());
+            case Step.LargestGroups groups -> "the largest " + groups.keep() + " sums";
             case Step.Probe probe -> join(probe);
             case Step.Aggregate aggregate -> aggregate(aggregate);
             case Step.Sort sort when sort.keys().isEmpty() -> "any " + sort.keep();
@@ -50,6 +54,25 @@ final class StepText {
                                 .map(key -> columns.get(key.column()) + (key.descending() ? " desc" : ""))
                                 .collect(Collectors.joining(", "));
             case Step.Limit limit -> limit(limit);
+            case Step.Expand expand -> {
+                List<String> calls = Lists.map(expand.calls(), this::name);
+                columns = Lists.concat(columns, Lists.concat(calls, List.of("ordinality")));
+                yield "a row for each of " + String.join(", ", calls);
+            }
+            case Step.Window window ->
+                window(
+                        window.partition(),
+                        Lists.map(
+                                window.calls(),
+                                call -> call.aggregate()
+                                        .map(aggregate -> lower(aggregate.kind()))
+                                        .orElse(lower(call.kind()))),
+                        "");
+            case Step.Rank rank ->
+                window(
+                        rank.partition(),
+                        Lists.map(rank.ranks(), StepText::lower),
+                        rank.most() == Step.ALL ? "" : " up to " + lower(rank.limited()) + " " + rank.most());
             case Step.GroupLimit limit -> limit(limit.limit()) + " for each " + names(limit.groupBy());
         };
     }
@@ -58,6 +81,12 @@ final class StepText {
     private String name(Expr expr) {
         String text = ExprPrinter.print(expr, columns::get);
         return text.length() <= LONGEST_NAME ? text : text.substring(0, LONGEST_NAME) + "...";
+    }
+
+    private String window(List<Integer> partition, List<String> calls, String cutoff) {
+        columns = Lists.concat(columns, calls);
+        return "window" + (calls.isEmpty() ? "" : " " + String.join(", ", calls)) + cutoff
+                + (partition.isEmpty() ? "" : " for each " + names(partition));
     }
 
     private String join(Step.Probe probe) {

@@ -7,6 +7,13 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.exec.Engine;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.PhysicalPlan;
+<<<<<<< HEAD
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+import java.util.ArrayList;
+=======
+import io.cutline.plan.physical.Replanner;
+import java.util.ArrayList;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +31,7 @@ final class Subqueries {
     private final Function<PhysicalPlan, Batch> runner;
     private final Map<Integer, Function<Expr.Subresult, Expr>> results = new HashMap<>();
     private final Map<Integer, PhysicalPlan> strategies = new ConcurrentSkipListMap<>();
+    private Optional<Replanner> replanner = Optional.empty();
 
     Subqueries(Engine.Query query, Scans scans, Function<PhysicalPlan, Batch> runner) {
         this.query = query;
@@ -37,14 +45,23 @@ final class Subqueries {
         List<Plan> plans = plansOf(query);
         for (int number = 0; number < plans.size(); number++) {
             PhysicalPlan physicalPlan = scans.plan(plans.get(number), unknown -> unknown);
-            addLines(lines, number, new Explanation(physicalPlan, query, Optional.empty()));
+            addLines(
+                    lines,
+                    number,
+                    new Explanation(physicalPlan, query, scans.numberedKeys(physicalPlan), Optional.empty()));
         }
         return lines.toList();
     }
 
     /** The physical plan for the query itself. */
     PhysicalPlan plan() {
-        return scans.plan(query.plan(), this::value);
+        replanner = Optional.of(scans.planner(query.plan(), this::value));
+        return replanner.get().current();
+    }
+
+    /** Empty if the query came with its physical plan. */
+    Optional<Replanner> replanner() {
+        return replanner;
     }
 
     private Expr value(Expr.Subresult wanted) {
@@ -71,10 +88,24 @@ final class Subqueries {
     }
 
     List<String> analysis() {
+<<<<<<< HEAD
         Lines lines = new Lines();
         strategies.forEach((number, physicalPlan) ->
                 addLines(lines, number, new Explanation(physicalPlan, query, Optional.of(scans.reports()))));
         return lines.toList();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        List<String> lines = new ArrayList<>();
+        strategies.forEach((number, physicalPlan) ->
+                addLines(lines, number, new Explanation(physicalPlan, query, Optional.of(scans.reports()))));
+        return lines;
+=======
+        List<String> lines = new ArrayList<>();
+        strategies.forEach((number, physicalPlan) -> addLines(
+                lines,
+                number,
+                new Explanation(physicalPlan, query, scans.numberedKeys(physicalPlan), Optional.of(scans.reports()))));
+        return lines;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private static void addLines(Lines lines, int number, Explanation explanation) {

@@ -3,6 +3,7 @@ package io.cutline.exec.coordinator;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.RowOrder;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.Memory;
@@ -18,12 +19,16 @@ import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ScanSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Makes the tries of one {@link TopNPushdown}. For the query's own thread. */
 final class TopNPushdownRun {
     /** One common key that a Bloom filter passes by mistake could fill the list of candidates. So filters get room for more keys than are expected. */
     private static final int SPARE_KEYS = 1024;
+
+    /** So many rows place a bound to within about an eighth of the rows that it admits. */
+    private static final int SAMPLED_ROWS = 64;
 
     private final TopNPushdown candidates;
     private final PhysicalPlan.Table table;
@@ -88,11 +93,14 @@ final class TopNPushdownRun {
         try (HashBuilder best = new HashBuilder(sort.types(), List.of(), context);
                 HashBuilder joined = new HashBuilder(joinedSort.types(), List.of(), context)) {
             List<Step> steps = List.of(new Step.Sort(sort.types(), sort.keys(), attempt.rows()));
+            Optional<Vector> bound = attempt.bloomFiltered() ? Optional.empty() : guessBound(sort, attempt.rows());
             scans.run(
                     (Pipeline.Scan) table.pipeline().source(),
                     attempt.bloomFiltered() ? bloomPredicates : List.of(),
                     steps,
                     context,
+                    new Scans.Reader(
+                            Optional.empty(), 0, bound.map(value -> new Expr.Literal(value.type(), value.get(0)))),
                     best);
             if (!(best.table() instanceof JoinTable listed)) {
                 return false;
@@ -100,12 +108,49 @@ final class TopNPushdownRun {
             pipelines.runWith(candidates.table(), best, candidates.joined(), joined);
             boolean nothingLeftOut = listed.rows().rows() < attempt.rows();
             if (joined.table() instanceof JoinTable found
-                    && (nothingLeftOut || endsBefore(found.rows(), joinedSort, listed.rows(), sort))) {
+                    && (nothingLeftOut || endsBefore(found.rows(), joinedSort, listed.rows(), sort))
+                    && bound.stream().allMatch(value -> endsWithin(found.rows(), joinedSort, value))) {
                 context.emit(found.rows(), out);
                 return true;
             }
             return false;
         }
+    }
+
+    /**
+     * About where the best {@code rows} of all end, by the first key, from the best of a few shards. Without it, each node would send
+     * that many of its own. Documents are spread by a hash, so it is seldom far off, and if it is, only this try fails.
+     */
+    private Optional<Vector> guessBound(Step.Sort sort, long rows) {
+        var scan = (Pipeline.Scan) table.pipeline().source();
+        Optional<Pipeline.Shards> few = scans.fewShards(scan.index(), (double) SAMPLED_ROWS / rows);
+        if (few.isEmpty() || sort.keys().isEmpty() || scan.extent().isPresent()) {
+            return Optional.empty();
+        }
+        int wanted = (int) Math.ceilDiv(rows * (few.get().to() - few.get().from()), scans.shardsOf(scan.index()));
+        try (HashBuilder best = new HashBuilder(sort.types(), List.of(), context)) {
+            scans.run(
+                    new Pipeline.Scan(scan.index(), scan.spec(), scan.keys(), scan.estimate(), Optional.of(few.get())),
+                    List.of(),
+                    List.of(new Step.Sort(sort.types(), sort.keys(), wanted)),
+                    context,
+                    Scans.Reader.PLAIN,
+                    best);
+            return best.table() instanceof JoinTable listed && listed.rows().rows() == wanted
+                    ? Optional.of(listed.rows()
+                                    .slice(wanted - 1, wanted)
+                                    .column(sort.keys().getFirst().column()))
+                            .filter(last -> !last.isNull(0))
+                    : Optional.empty();
+        }
+    }
+
+    /** Only rows that come strictly after the bound were left out for it. */
+    private static boolean endsWithin(Batch found, Step.Sort order, Vector bound) {
+        SortKey key = order.keys().getFirst();
+        return found.rows() >= order.keep()
+                && (found.rows() == 0
+                        || RowOrder.compare(key, found.column(key.column()), found.rows() - 1, bound, 0) <= 0);
     }
 
     /** A row that was left out may tie with the last candidate, so only what is strictly before that is safe. */

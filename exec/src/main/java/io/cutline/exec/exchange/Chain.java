@@ -17,6 +17,15 @@ import java.util.TreeMap;
  * @param nodes how many hold a replica
  */
 record Chain(List<GroupInfo> groups, Map<Integer, Integer> places, int nodes) {
+    /** Where there are few nodes, a task has many groups and is long. So they are not counted as fewer sets than this. */
+    private static final int FEWEST_SETS = 64;
+
+    /** About how many tasks a light scan of a stretch of so many groups takes, since those of one set of nodes share one. */
+    int tasksFor(int stretch) {
+        int sets = Math.max(nodes / groups.getFirst().readers().size(), FEWEST_SETS);
+        return Math.min(stretch, Math.ceilDiv(stretch * sets, groups.size()));
+    }
+
     static Chain of(List<GroupInfo> groups) {
         Map<String, List<Integer>> groupsByNode = new HashMap<>();
         for (int group = 0; group < groups.size(); group++) {

@@ -6,10 +6,14 @@ import com.google.common.cache.LoadingCache;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.exec.keys.Translator;
+import io.cutline.exec.task.KeyLists;
+import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -29,6 +33,7 @@ public final class ExchangeManager {
     final Scheduler scheduler;
     final Catalog catalog;
     final PeerHealth health;
+    final Translator translator;
     final RetryBudget budget = new RetryBudget();
     /** How long tasks have lately waited for a core, whichever node they went to. */
     final RunningMedian usualWait = new RunningMedian();
@@ -45,13 +50,15 @@ public final class ExchangeManager {
             Scheduler scheduler,
             Catalog catalog,
             Branching branching,
+            Translator translator,
             BiConsumer<String, QueueDelay> queueDelays) {
         this.queueDelays = queueDelays;
         this.health = health;
+        this.translator = translator;
         transport = health.transport();
         this.scheduler = scheduler;
         this.catalog = catalog;
-        splits = new Splits(branching, transport.self());
+        splits = new Splits(branching, transport.self(), catalog);
         shadowTraffic = new ShadowTraffic(this);
     }
 
@@ -60,11 +67,29 @@ public final class ExchangeManager {
      *
      * @param id never used before, by any node
      * @param cursors in rising order of shard
+     * @param ordered whether the rows are known to fill many pages, so that reading out of order would be wasted
      * @param shape as {@code Fragment.shape} gives it
      * @param merge as {@code Fragment.merge} gives it
      */
     public record Job(
-            UUID id, IndexInfo index, List<ShardCursor> cursors, Packed fragment, int shape, List<Step> merge) {}
+            UUID id,
+            IndexInfo index,
+            List<ShardCursor> cursors,
+            Packed fragment,
+            KeyLists keys,
+            Optional<NumberedRows.Wanted> numbering,
+            boolean ordered,
+            int shape,
+            List<Step> merge,
+            Optional<Limit> memoryLimit) {
+        boolean isLarge() {
+            return fragment.isLarge() || keys.isLarge();
+        }
+
+        long bytes() {
+            return fragment.size() + KeyLists.bytesOf(keys.toSend());
+        }
+    }
 
     /** Takes the requests that are for this node, which need no transport. It must not block. */
     public interface LocalWorker {

@@ -11,6 +11,7 @@ import io.cutline.core.wire.Codec;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
+import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.plan.physical.Step;
@@ -46,18 +47,28 @@ final class RelayedPage {
         startNanos = clock.nanoTime();
     }
 
-    CompletableFuture<ScanReply> make(List<Step> merge, Executor merging) {
+    CompletableFuture<ScanReply> make(List<Step> merge, Optional<NumberedRows.Wanted> numbering, Executor merging) {
         gather(() -> {
             long tookNanos = clock.nanoTime() - startNanos;
+<<<<<<< HEAD
             merging.execute(() -> orFail(() ->
                     reply.complete(answer(Effort.under(this::checkpoint, () -> merged(merge)), tookNanos))));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            merging.execute(() -> orFail(() -> reply.complete(answer(merged(merge), tookNanos))));
+=======
+            merging.execute(() -> orFail(() -> reply.complete(answer(merged(merge), numbering, tookNanos))));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         });
         return reply;
     }
 
-    private ScanReply.Relayed answer(Packed rows, long tookNanos) {
+    private ScanReply.Relayed answer(List<Batch> batches, Optional<NumberedRows.Wanted> numbering, long tookNanos) {
+        var numbered = numbering.flatMap(wanted -> NumberedRows.of(batches, wanted, false, memory));
+        Packed rows = numbered.map(some -> Packed.of(Codec.of(NumberedRows.class), some))
+                .orElseGet(() -> Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(batches)));
         var work = new ScanReply.Work(exchange.traffic().docsVisited(), tookNanos, tookNanos, stage.queueDelay());
-        var page = new ScanReply.Page(rows, exchange.unread(), List.of(), stage.isOrdered(), work);
+        var page =
+                new ScanReply.Page(rows, numbered.isPresent(), exchange.unread(), List.of(), stage.isOrdered(), work);
         return new ScanReply.Relayed(page, exchange.hasGivenUp(), exchange.traffic());
     }
 
@@ -84,7 +95,7 @@ final class RelayedPage {
         }
     }
 
-    private Packed merged(List<Step> merge) {
+    private List<Batch> merged(List<Step> merge) {
         RowCollector rows = new RowCollector(memory);
         Sink sink = new Context(memory, this::checkpoint, _ -> null, Optional.empty()).open(merge, rows);
         boolean wanted = true;
@@ -97,7 +108,7 @@ final class RelayedPage {
             memory.add(-page.size());
         }
         sink.finish();
-        return Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(rows.batches()));
+        return rows.batches();
     }
 
     private void checkpoint() {

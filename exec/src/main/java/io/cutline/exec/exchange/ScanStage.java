@@ -2,13 +2,18 @@ package io.cutline.exec.exchange;
 
 import io.cutline.cluster.health.Peer;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.Timings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.QueueDelay;
+import io.cutline.core.cpu.RunQueue;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.admission.QueueDelays;
+import io.cutline.exec.task.KeyList;
+import io.cutline.exec.task.KeyLists;
+import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -16,10 +21,12 @@ import io.cutline.exec.task.Traffic;
 import io.cutline.exec.task.WorkerCalls;
 import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -61,6 +68,13 @@ final class ScanStage implements Stage<Packed> {
 
     private Duration timeout = FIRST_TIMEOUT;
     private boolean shadowed;
+
+    /** The nodes that could not translate the job's keys. */
+    private final Set<String> needingText = new HashSet<>();
+
+    /** Empty once this node could not translate a page. */
+    private Optional<NumberedRows.Wanted> numbering;
+
     private volatile boolean ordered;
 
     ScanStage(
@@ -78,8 +92,8 @@ final class ScanStage implements Stage<Packed> {
         index = job.index();
         latency = exchanges.latency(job.shape());
         above.ifPresent(request -> timeout = Duration.ofMillis(request.timeoutMillis()));
-        ordered = above.filter(ScanRequest::ordered).isPresent()
-                || job.cursors().stream().anyMatch(cursor -> cursor.afterSeqNo() >= 0);
+        numbering = job.numbering();
+        ordered = job.ordered() || job.cursors().stream().anyMatch(cursor -> cursor.afterSeqNo() >= 0);
     }
 
     /** For a relay's reply. It tells only of this scan's workers, or relays could echo an old delay to one another for ever. */
@@ -146,13 +160,33 @@ final class ScanStage implements Stage<Packed> {
     public Task<Packed> send(String node, List<Split> splits, List<ShardCursor> cursors, int splitsLeft) {
         var holder = new FragmentHolders.Holder(node, splits.getFirst().isRange());
         Optional<Packed> fragment = fragmentHolders.has(holder) ? Optional.empty() : Optional.of(job.fragment());
+        boolean mayDecline = splits.stream().allMatch(split -> split.hasAlternativeTo(node, exchanges.health));
         var request = new ScanRequest(
-                job.id(), fragment, cursors, ordered, timeout.toMillis(), pageShare(splitsLeft), priority());
+                job.id(),
+                fragment,
+                fragment.isPresent() ? keysFor(holder) : List.of(),
+                numbering,
+                cursors,
+                ordered,
+                timeout.toMillis(),
+                pageShare(splitsLeft),
+                priority(),
+                mayDecline,
+                job.memoryLimit());
         // A worker keeps a large fragment to the end, so that more splits can follow it there without a second copy.
-        if (job.fragment().isLarge()) {
+        if (job.isLarge()) {
             fragmentHolders.add(holder);
         }
-        return new Scan(holder, request);
+        return new Scan(holder, splits.getFirst().nodes(), request);
+    }
+
+    private List<KeyList> keysFor(FragmentHolders.Holder holder) {
+        if (!holder.relay() && holder.node().equals(exchanges.transport.self())) {
+            return job.keys().toKeepHere();
+        }
+        return needingText.contains(holder.node())
+                ? job.keys().toSendAsText()
+                : job.keys().toSend();
     }
 
     /** Rows that a relay cannot merge must fit its own page together. Others are tried whole, as an overflow is dear. */
@@ -167,7 +201,7 @@ final class ScanStage implements Stage<Packed> {
     }
 
     private boolean isBulk() {
-        return ordered || job.fragment().isLarge();
+        return ordered || job.isLarge();
     }
 
     private CompletableFuture<ScanReply> call(FragmentHolders.Holder to, ScanRequest request) {
@@ -197,19 +231,42 @@ final class ScanStage implements Stage<Packed> {
 
     private final class Scan implements Task<Packed> {
         private final FragmentHolders.Holder to;
+        private final List<String> replicas;
         private final ScanRequest request;
         private final long sentNanos = exchanges.scheduler.nanoTime();
         private final CompletableFuture<ScanReply> reply;
 
-        Scan(FragmentHolders.Holder to, ScanRequest request) {
+        /** The rows of the reply, as this node can read them. It ends after the reply, or fails as that does. */
+        private final CompletableFuture<Optional<Packed>> rows;
+
+        Scan(FragmentHolders.Holder to, List<String> replicas, ScanRequest request) {
             this.to = to;
+            this.replicas = replicas;
             this.request = request;
             reply = call(to, request);
+            rows = reply.thenCompose(this::rowsOf);
+            rows.whenComplete((_, _) -> reply.cancel(false));
+        }
+
+        private CompletableFuture<Optional<Packed>> rowsOf(ScanReply answer) {
+            return switch (answer) {
+                case ScanReply.Relayed relayed -> rowsOf(relayed.page());
+                case ScanReply.Page page
+                when page.numbered() ->
+                    exchanges.translator.soon(
+                            page.rows().size(),
+                            () -> page.rows()
+                                    .unpack(NumberedRows.class)
+                                    .translate(request.numbering().orElseThrow(), to.node(), exchanges.translator));
+                case ScanReply.Page page -> CompletableFuture.completedFuture(Optional.of(page.rows()));
+                case ScanReply.Forgotten _, ScanReply.Untranslated _ ->
+                    CompletableFuture.completedFuture(Optional.empty());
+            };
         }
 
         @Override
         public CompletableFuture<?> reply() {
-            return reply;
+            return rows;
         }
 
         @Override
@@ -219,6 +276,11 @@ final class ScanStage implements Stage<Packed> {
                 case ScanReply.Relayed relayed -> outcome(relayed.page(), relayed.givenUp());
                 case ScanReply.Forgotten _ -> {
                     fragmentHolders.remove(to);
+                    yield new Resend<>();
+                }
+                case ScanReply.Untranslated _ -> {
+                    fragmentHolders.remove(to);
+                    needingText.add(to.node());
                     yield new Resend<>();
                 }
             };
@@ -232,7 +294,12 @@ final class ScanStage implements Stage<Packed> {
             if (!page.remaining().isEmpty()) {
                 fragmentHolders.add(to);
             }
-            return new Page<>(page.rows(), page.rows().size(), page.remaining(), page.refusals(), givenUp);
+            if (rows.resultNow().isEmpty()) {
+                numbering = Optional.empty();
+                return new Resend<>();
+            }
+            Packed read = rows.resultNow().get();
+            return new Page<>(read, read.size(), page.remaining(), page.refusals(), givenUp);
         }
 
         @Override
@@ -246,27 +313,54 @@ final class ScanStage implements Stage<Packed> {
             List<ShardCursor> asked = request.cursors();
             ScanReply.Work work = page.work();
             Peer peer = exchanges.health.peer(to.node());
-            exchanges.queueDelays.accept(to.node(), work.queue());
-            above.ifPresent(_ -> delaysBelow.note(to.node(), work.queue(), exchanges.scheduler.nanoTime()));
+            QueueDelay delay = work.queue();
             if (!page.refusals().isEmpty()) {
                 peer.delayed(tookNanos + REFUSAL_NANOS);
                 exchanges.shadowTraffic.missed(to.node());
             } else if (!background) {
-                peer.delayed(Math.max(0, tookNanos - work.cpuNanos()));
+                long lostNanos = Math.max(0, tookNanos - usefulNanos(work, asked.size()));
+                peer.delayed(lostNanos);
                 if (!to.relay()) {
-                    long queuedNanos = work.busyNanos() - work.cpuNanos();
+                    // With one core, most of the wait is for the operating system, before the task is in any queue of
+                    // ours.
+                    long queuedNanos = exchanges.health.timings() == Timings.DEFAULT
+                            ? work.busyNanos() - work.cpuNanos()
+                            : lostNanos;
                     peer.queued(queuedNanos);
                     exchanges.usualWait.record(queuedNanos);
+                    if (!isBulk() && usefulNanos(work, asked.size()) < RunQueue.LIGHT_NANOS) {
+                        delay = delay.withBottleneck(leastWait(queuedNanos) - exchanges.usualWait.nanos());
+                    }
                 }
                 tracker().record(work, asked.size(), tookNanos);
+            }
+            exchanges.queueDelays.accept(to.node(), delay);
+            if (above.isPresent()) {
+                delaysBelow.note(to.node(), delay, exchanges.scheduler.nanoTime());
             }
             var slowest = new Traffic.Slowest(to.node(), asked.getFirst().shard(), asked.size(), tookNanos);
             return before.received(page.rows().encodedSize(), work, slowest);
         }
 
+        /** Of this task's wait, and what is usual on each replica of its shards that answers. */
+        private long leastWait(long ownNanos) {
+            long least = ownNanos;
+            for (String node : replicas) {
+                least = Math.min(least, exchanges.health.peer(node).queueNanosUnlessGone());
+            }
+            return least;
+        }
+
+        /** A task that has the only core still loses it to writes and the compiler. So there, no more than the usual counts as work. */
+        private long usefulNanos(ScanReply.Work work, int shards) {
+            return exchanges.health.timings() == Timings.DEFAULT
+                    ? work.cpuNanos()
+                    : Math.min(work.cpuNanos(), (long) (shards * tracker().nanosPerShard()));
+        }
+
         @Override
         public long bytesSent() {
-            return request.fragment().map(Packed::size).orElse(0);
+            return request.fragment().map(Packed::size).orElse(0) + KeyLists.bytesOf(request.keys());
         }
 
         @Override
@@ -277,8 +371,7 @@ final class ScanStage implements Stage<Packed> {
 
         @Override
         public OptionalLong patienceNanos() {
-            long nanos = tracker()
-                    .patienceNanos(request.cursors().size(), job.fragment().size());
+            long nanos = tracker().patienceNanos(request.cursors().size(), job.bytes());
             return background ? OptionalLong.empty() : OptionalLong.of(to.relay() ? RELAY_PATIENCE * nanos : nanos);
         }
 
@@ -307,6 +400,7 @@ final class ScanStage implements Stage<Packed> {
             return to.relay() && error.code() == ErrorCode.OUT_OF_MEMORY;
         }
 
+        /** The cancellation makes the node drop a small fragment, unless it crosses a page that has more to come. */
         @Override
         public void beaten() {
             if (exchanges.scheduler.nanoTime() - sentNanos > MISSED_AFTER_NANOS) {
@@ -316,7 +410,9 @@ final class ScanStage implements Stage<Packed> {
 
         @Override
         public void abandoned() {
-            fragmentHolders.addPossible(to);
+            if (isBulk()) {
+                fragmentHolders.addPossible(to);
+            }
         }
     }
 }

@@ -52,7 +52,7 @@ final class ShadowTraffic {
 
     /** Sends a node on trial its part of this job, if it has no other and has room for work that nobody needs. */
     void offer(String node, ExchangeManager.Job job, LatencyTracker latency) {
-        if (!job.fragment().isLarge() && !exchanges.health.peer(node).isOverloaded()) {
+        if (!job.isLarge() && !exchanges.health.peer(node).isOverloaded()) {
             byNode.get(node).offer(job, latency);
         }
     }
@@ -87,10 +87,19 @@ final class ShadowTraffic {
                     .toList();
             boolean light = !cursors.isEmpty() && cursors.size() * latency.nanosPerShard() < LIGHT_NANOS;
             if (light && waiting.compareAndSet(false, true)) {
-                long dueNanos = now()
-                        + latency.patienceNanos(cursors.size(), job.fragment().size());
+                long dueNanos = now() + latency.patienceNanos(cursors.size(), job.bytes());
                 var request = new ScanRequest(
-                        job.id(), Optional.of(job.fragment()), cursors, false, TIMEOUT.toMillis(), 1, Priority.NORMAL);
+                        job.id(),
+                        Optional.of(job.fragment()),
+                        job.keys().toSend(),
+                        Optional.empty(),
+                        cursors,
+                        false,
+                        TIMEOUT.toMillis(),
+                        1,
+                        Priority.NORMAL,
+                        true,
+                        job.memoryLimit());
                 exchanges
                         .transport
                         .call(node, WorkerCalls.SCAN, request, TIMEOUT)

@@ -42,6 +42,7 @@ final class Split {
         static Setback of(ScanReply.Reason refusal, long nanos) {
             return switch (refusal) {
                 case BEHIND -> new Setback(nanos, nanos, ErrorCode.UNAVAILABLE, "behind the cut", true, false);
+                case COLD -> new Setback(nanos, nanos, ErrorCode.UNAVAILABLE, "still warming up", true, false);
                 case EXPIRED ->
                     new Setback(nanos, nanos, ErrorCode.CUT_UNAVAILABLE, "no longer has the cut", false, false);
                 case NO_TRUSTED_REPLICA ->
@@ -193,9 +194,23 @@ final class Split {
         return !givenUp && !isRunningOn(node) && !setbacks.containsKey(node);
     }
 
+<<<<<<< HEAD
     /** Whether every replica has been asked, so that to give one up is a step towards failing the query. */
     boolean hasAskedAllReplicas() {
         return kind == Kind.GROUP && nodes.stream().noneMatch(this::isNewTo);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** Whether some other node, which is not in doubt, is at work on these cursors or has yet to be asked for them. */
+    boolean hasAlternativeTo(String node, PeerHealth health) {
+        for (String other : nodes) {
+            if (!other.equals(node)
+                    && !wasSetBackBy(other)
+                    && !health.peer(other).isSuspect()) {
+                return true;
+            }
+        }
+        return false;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private boolean isRunningOn(String node) {

@@ -1,8 +1,10 @@
 package io.cutline.exec.operator;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,5 +59,24 @@ final class Batches {
         int[] none = new int[rows];
         Arrays.fill(none, -1);
         return Batch.concat(types, List.of()).gather(none, rows);
+    }
+
+    /** Whether two rows have the same values in these columns. NULL equals NULL. */
+    static boolean same(List<Integer> columns, Batch one, int oneRow, Batch other, int otherRow) {
+        for (int column : columns) {
+            if (!Values.equal(one.column(column), oneRow, other.column(column), otherRow)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Codes of text as a column of their own, in which NULL is -1 like any other number. */
+    static LongVector asNumbers(int[] codes) {
+        long[] wide = new long[codes.length];
+        for (int row = 0; row < wide.length; row++) {
+            wide[row] = codes[row];
+        }
+        return new LongVector(Type.INTEGER, wide, null);
     }
 }

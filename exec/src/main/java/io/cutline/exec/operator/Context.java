@@ -26,12 +26,7 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<BuildSide>
 
     /** For work on wide values, which takes so long that each of its charges is a checkpoint too. */
     public MemoryAccount account(Memory charged) {
-        return bytes -> {
-            if (bytes > 0) {
-                checkpoint.run();
-            }
-            charged.add(bytes);
-        };
+        return MemoryAccount.of(charged, checkpoint);
     }
 
     MemoryAccount account() {
@@ -46,22 +41,35 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<BuildSide>
     /** Starts the steps, each feeding the next, and gives the first. */
     public Sink open(List<Step> steps, Sink last) {
         Sink sink = last;
-        for (Step step : steps.reversed()) {
+        for (int at = steps.size() - 1; at >= 0; at--) {
+            Step step = steps.get(at);
+            boolean isLast = at == steps.size() - 1;
+            Step following = isLast ? null : steps.get(at + 1);
             sink = switch (step) {
                 case Step.Filter filter -> new FilterOperator(filter, this, sink);
                 case Step.Project project -> new ProjectOperator(project, this, sink);
                 case Step.Hash _ -> new HashOperator(sink);
+                case Step.KeyAtPlace key -> new KeyAtPlaceOperator(key, (JoinTable) tables.apply(key.table()), sink);
+                case Step.DistinctPlaces places -> new DistinctPlacesOperator(places, this, sink);
+                case Step.LargestGroups groups -> LargestGroupsOperator.open(groups, this, sink);
                 case Step.Probe probe ->
                     switch (tables.apply(probe.table())) {
-                        case JoinTable table -> new HashJoinOperator(probe, table, this, sink);
+                        case InMemoryTable table -> new HashJoinOperator(probe, table, this, sink);
                         case SpilledTable table -> new SpilledJoinOperator(probe, table, this, sink);
                     };
+                case Step.Aggregate aggregate
+                when spill.isEmpty() && isLast && aggregate.phase() == Step.Aggregate.Phase.PARTIAL ->
+                    new AggregationOperator(aggregate, this, sink).repeatingGroups();
                 case Step.Aggregate aggregate -> new AggregationOperator(aggregate, this, sink);
                 case Step.Sort sort
                 when sort.keys().isEmpty() -> new LimitOperator(new Step.Limit(0, sort.keep()), sink);
-                case Step.Sort sort -> new SortOperator(sort, this, sink);
+                case Step.Sort sort ->
+                    GroupBestFilter.before(new SortOperator(sort, this, sink), sort, following, this);
                 case Step.Limit limit -> new LimitOperator(limit, sink);
                 case Step.GroupLimit limit -> new GroupLimitOperator(limit, sink);
+                case Step.Expand expand -> new ExpandOperator(expand, this, sink);
+                case Step.Window window -> new WindowOperator(window, this, sink);
+                case Step.Rank rank -> new RankOperator(rank, sink);
             };
         }
         return sink;

@@ -1,7 +1,6 @@
 package io.cutline.exec.operator;
 
 import io.cutline.core.data.Batch;
-import io.cutline.core.expr.value.Values;
 import io.cutline.plan.physical.Step;
 
 /** A limit on each group. A group's rows arrive together, so it needs to remember only the last row. */
@@ -36,11 +35,6 @@ final class GroupLimitOperator extends Operator {
     }
 
     private boolean sameGroup(Batch one, int oneRow, Batch other, int otherRow) {
-        for (int column : step.groupBy()) {
-            if (!Values.equal(one.column(column), oneRow, other.column(column), otherRow)) {
-                return false;
-            }
-        }
-        return true;
+        return Batches.same(step.groupBy(), one, oneRow, other, otherRow);
     }
 }

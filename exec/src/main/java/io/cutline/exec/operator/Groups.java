@@ -10,13 +10,20 @@ import java.util.List;
 
 /** The groups of an aggregation that are in memory, and the running state of each. */
 final class Groups {
+    private final Step.Aggregate step;
     private final int keyWidth;
-    private final KeyIndex index;
+    private final GroupKeys index;
     private final List<Accumulator> accumulators = new ArrayList<>();
 
     Groups(Step.Aggregate step) {
+        this(step, true);
+    }
+
+    /** @param mayBeDense false if it gets only a scattered share of the keys */
+    Groups(Step.Aggregate step, boolean mayBeDense) {
+        this.step = step;
         keyWidth = step.groupBy().size();
-        index = new KeyIndex(Batches.pick(step.types(), step.groupBy()), 0);
+        index = new GroupKeys(Batches.pick(step.types(), step.groupBy()), mayBeDense);
         for (AggregateCall call : step.calls()) {
             accumulators.add(call.distinct() ? overDistinctRows(step, call) : Accumulator.of(call, step.types()));
         }
@@ -37,10 +44,7 @@ final class Groups {
 
     private static Accumulator overDistinctRows(Step.Aggregate step, AggregateCall call) {
         List<Integer> columns = distinctColumns(step, call);
-        List<Integer> args = call.args().stream().map(columns::indexOf).toList();
-        return Accumulator.of(
-                new AggregateCall(call.kind(), call.type(), args, false, columns.indexOf(call.filter())),
-                Batches.pick(step.types(), columns));
+        return Accumulator.of(call.moved(columns::indexOf), Batches.pick(step.types(), columns));
     }
 
     int size() {
@@ -49,7 +53,7 @@ final class Groups {
 
     /** The group of each row, which is made if it is new. */
     int[] of(Batch keys) {
-        return keyWidth == 0 ? new int[keys.rows()] : Repeats.numbers(keys, index::add);
+        return keyWidth == 0 ? new int[keys.rows()] : index.add(keys);
     }
 
     /** As {@link #of}, for rows that begin with their keys. */
@@ -60,6 +64,39 @@ final class Groups {
     /** A DISTINCT call takes rows of its {@link #distinctColumns}, each once. */
     void add(int call, Batch rows, int[] groupOf) {
         accumulators.get(call).add(rows, groupOf, size());
+    }
+
+    /** Takes the step's input. It has no DISTINCT call, unless it takes states. */
+    void add(Batch rows) {
+        if (step.phase().takesStates()) {
+            merge(rows);
+            return;
+        }
+        int[] groupOf = of(Batches.columns(rows, step.groupBy()));
+        for (int call = 0; call < accumulators.size(); call++) {
+            add(call, rows, groupOf);
+        }
+    }
+
+    /** What a partial aggregation would give if each row were a group. */
+    static Batch stateOfEach(Step.Aggregate step, Batch rows) {
+        List<Vector> columns = Batches.pick(rows.columns(), step.groupBy());
+        int[] own = Batches.range(0, rows.rows());
+        for (AggregateCall call : step.calls()) {
+            Accumulator accumulator = Accumulator.of(call, step.types());
+            accumulator.add(rows, own, own.length);
+            columns.addAll(accumulator.state(own.length));
+        }
+        return new Batch(rows.rows(), columns);
+    }
+
+    boolean isHashed() {
+        return index.isHashed();
+    }
+
+    /** What the step gives. */
+    Batch output(Runnable checkpoint) {
+        return step.phase().givesStates() ? states() : results(checkpoint);
     }
 
     void merge(Batch states) {
@@ -79,9 +116,9 @@ final class Groups {
         return new Batch(size(), columns);
     }
 
-    Batch results() {
+    private Batch results(Runnable checkpoint) {
         List<Vector> columns = new ArrayList<>(index.rows().columns());
-        accumulators.forEach(accumulator -> columns.add(accumulator.result(size())));
+        accumulators.forEach(accumulator -> columns.add(accumulator.result(size(), checkpoint)));
         return new Batch(size(), columns);
     }
 

@@ -1,50 +1,57 @@
 package io.cutline.exec.operator;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.eval.Evaluator;
 import io.cutline.core.expr.eval.Scratch;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.Step;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** A hash join. However many rows share a key, it holds only one batch of candidate pairs at a time. */
 final class HashJoinOperator extends Operator {
+    /** A row that needs only one match tries so many candidates, and more only if none of those passed. */
+    private static final int[] GROWING_TRIES = {2, 64, Integer.MAX_VALUE};
+
     private final Step.Probe step;
     private final Context context;
-    private final JoinTable table;
+    private final InMemoryTable table;
     private final Optional<Evaluator> residual;
     private final boolean tracksTable;
     private final boolean[] tableMatched;
     private final int[] inputRows;
     private final int[] tableRows;
     private final Scratch scratch;
+    private final Candidates candidates;
+
+    /** Whether only the table's rows are output, each once, so that one match settles each. */
+    private final boolean filtersTable;
+
+    private int tableMatches;
     private boolean wanted = true;
 
-    HashJoinOperator(Step.Probe step, JoinTable table, Context context, Sink next) {
+    HashJoinOperator(Step.Probe step, InMemoryTable table, Context context, Sink next) {
         super(next);
         this.step = step;
         this.context = context;
         this.table = table;
-        inputRows = new int
-                [Batch.targetRows(step.types().size() + table.rows().columns().size())];
+        inputRows = new int[Batch.targetRows(step.types().size() + table.width())];
         tableRows = new int[inputRows.length];
         scratch = new Scratch(context.account());
         residual =
                 Optional.of(step.residual()).filter(e -> !e.equals(Expr.TRUE)).map(Evaluator::compile);
         tracksTable = step.tracksTable();
-        tableMatched = new boolean[tracksTable ? table.rows().rows() : 0];
+        filtersTable = tracksTable && !step.pairs();
+        candidates = new Candidates(step, table, context);
+        tableMatched = new boolean[tracksTable ? tracked().rows() : 0];
     }
 
     @Override
     public boolean accept(Batch input) {
-        return accept(input, firstMatches(input));
-    }
-
-    /** @param firstMatches for each row, the first row of the table that has its key, or -1 */
-    boolean accept(Batch input, int[] firstMatches) {
-        passAlone(input, match(input, firstMatches));
-        return wanted;
+        passAlone(input, match(input));
+        return wanted && !(filtersTable && tableMatches == tableMatched.length);
     }
 
     /** Hands on the pairs, if they are output, and says which of the input's rows matched. */
@@ -53,7 +60,10 @@ final class HashJoinOperator extends Operator {
     }
 
     private int[] firstMatches(Batch input) {
-        return table.firstMatches(Batches.columns(input, step.keys()));
+        return step.byPlace()
+                ? ((JoinTable) table)
+                        .firstRowsAt((LongVector) input.column(step.keys().getFirst()))
+                : table.firstMatches(Batches.columns(input, step.keys()));
     }
 
     private boolean[] match(Batch input, int[] firstMatches) {
@@ -75,37 +85,59 @@ final class HashJoinOperator extends Operator {
     }
 
     private void tryPairs(Batch input, int[] firstMatches, boolean[] inputMatched) {
+        candidates.lookFor(input, firstMatches);
+        int[] rows = Batches.range(0, input.rows());
+        if (step.pairs() || step.tableIsLeft()) {
+            tryPairs(input, rows, Integer.MAX_VALUE, inputMatched);
+            return;
+        }
+        for (int i = 0; i < GROWING_TRIES.length && rows.length > 0; i++) {
+            rows = tryPairs(input, rows, GROWING_TRIES[i], inputMatched);
+        }
+    }
+
+    /** Tries at most so many candidates for each of these rows, and gives the rows that have more and no match yet. */
+    private int[] tryPairs(Batch input, int[] rows, int most, boolean[] inputMatched) {
         boolean oneMatchSettlesRow = !step.pairs() && !step.tableIsLeft();
         int count = 0;
-        for (int row = 0; row < firstMatches.length; row++) {
-            for (int match = firstMatches[row]; match >= 0; match = table.nextMatch(match)) {
+        int unfinished = 0;
+        for (int i = 0; i < rows.length && wanted; i++) {
+            int row = rows[i];
+            int match = candidates.first(row);
+            for (int tried = 0; match >= 0 && tried < most; match = candidates.next(row, match), tried++) {
                 inputRows[count] = row;
                 tableRows[count++] = match;
                 if (count == inputRows.length) {
                     settle(input, count, inputMatched);
                     count = 0;
-                    if (!wanted) {
-                        return;
-                    }
-                    if (oneMatchSettlesRow && inputMatched[row]) {
+                    if (!wanted || (oneMatchSettlesRow && inputMatched[row])) {
                         break;
                     }
                 }
             }
+            if (match >= 0) {
+                rows[unfinished++] = row;
+            }
         }
-        settle(input, count, inputMatched);
+        if (wanted) {
+            settle(input, count, inputMatched);
+        }
+        return Arrays.stream(rows, 0, unfinished)
+                .filter(row -> !inputMatched[row])
+                .toArray();
     }
 
     /** Applies the residual to the candidate pairs, notes which rows matched, and hands on the pairs if they are output. */
-    private void settle(Batch input, int candidates, boolean[] inputMatched) {
+    private void settle(Batch input, int tried, boolean[] inputMatched) {
         context.checkpoint().run();
-        Batch pairs = pair(input.gather(inputRows, candidates), table.rows().gather(tableRows, candidates));
-        int[] passed = Batches.range(0, candidates);
-        int count = residual.isPresent() ? residual.get().select(pairs, passed, scratch) : candidates;
+        Batch paired = input.gather(inputRows, tried);
+        Batch pairs = pair(paired, table.rowsAt(tableRows, Batches.columns(paired, step.keys())));
+        int[] passed = Batches.range(0, tried);
+        int count = residual.isPresent() ? residual.get().select(pairs, passed, scratch) : tried;
         for (int i = 0; i < count; i++) {
             inputMatched[inputRows[passed[i]]] = true;
             if (tracksTable) {
-                tableMatched[tableRows[passed[i]]] = true;
+                markTableRow(tableRows[passed[i]]);
             }
         }
         if (step.pairs()) {
@@ -119,17 +151,31 @@ final class HashJoinOperator extends Operator {
             int match = firstMatches[row];
             inputMatched[row] = match >= 0;
             for (; tracksTable && match >= 0 && !tableMatched[match]; match = table.nextMatch(match)) {
-                tableMatched[match] = true;
+                markTableRow(match);
             }
+        }
+    }
+
+    private void markTableRow(int row) {
+        tableMatches += tableMatched[row] ? 0 : 1;
+        tableMatched[row] = true;
+        if (filtersTable) {
+            candidates.drop(row);
         }
     }
 
     @Override
     public void finish() {
+        candidates.close();
         if (wanted && tracksTable) {
-            context.emit(select(table.rows(), tableMatched), this::passTableRows);
+            context.emit(select(tracked(), tableMatched), this::passTableRows);
         }
         next.finish();
+    }
+
+    /** No other kind of table is made for a join that tracks it. */
+    private Batch tracked() {
+        return ((JoinTable) table).rows();
     }
 
     private boolean passTableRows(Batch alone) {
@@ -150,7 +196,7 @@ final class HashJoinOperator extends Operator {
     }
 
     private Batch noTableRows(int count) {
-        return Batches.nulls(Batches.types(table.rows()), count);
+        return Batches.nulls(table.types(), count);
     }
 
     private Batch pair(Batch input, Batch fromTable) {

@@ -2,12 +2,19 @@ package io.cutline.exec.operator;
 
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.CodedText;
+import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.TextDictionary;
+import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.core.wire.BitPacking;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireOut;
+import io.cutline.exec.keys.KeyNumbers;
 import io.cutline.plan.physical.BuildKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -20,28 +27,57 @@ import java.util.stream.IntStream;
  * <p>The chains travel with the rows, so a worker has the distinct keys without hashing, and in the same order as
  * every other node. That order is what gives a key batch the same meaning on each replica of a shard.
  */
-public final class JoinTable implements BuildSide {
+public final class JoinTable extends InMemoryTable {
     public static final Codec<JoinTable> CODEC = new Codec<>() {
-        private final Codec<Chains> chains = Codec.of(Chains.class);
+        private final Codec<Columns> columns = Codec.of(Columns.class);
 
+        // Few rows have a next, so only those are written.
         @Override
         public void write(WireOut out, JoinTable table) {
-            chains.write(out, table.chains);
+            int[] next = table.chains.next();
+            int[] chained = new int[next.length - table.keyCount()];
+            int count = 0;
+            for (int row = 0; row < next.length && count < chained.length; row++) {
+                if (next[row] >= 0) {
+                    chained[count++] = row;
+                }
+            }
+            chained = Arrays.copyOf(chained, count);
+            columns.write(out, new Columns(table.rows(), table.chains.keys()));
+            BitPacking.writeInts(out, table.chains.first());
+            BitPacking.writeInts(out, chained);
+            BitPacking.writeInts(
+                    out, Arrays.stream(chained).map(row -> next[row]).toArray());
         }
 
         @Override
         public JoinTable read(WireIn in) {
-            return new JoinTable(chains.read(in));
+            Columns read = columns.read(in);
+            int[] first = BitPacking.readInts(in);
+            int[] chained = BitPacking.readInts(in);
+            int[] successors = BitPacking.readInts(in);
+            int[] next = new int[read.rows().rows()];
+            Arrays.fill(next, -1);
+            for (int i = 0; i < chained.length; i++) {
+                next[chained[i]] = successors[i];
+            }
+            return new JoinTable(new Chains(read.rows(), read.keys(), first, next));
         }
     };
 
+    record Columns(Batch rows, List<Integer> keys) {}
+
     /**
-     * @param first for each distinct key, a row that has it. A key that can match nothing is left out
+     * @param first for each distinct key, the first row that has it, in rising order. A key that can match nothing is left out
      * @param next for each row, another with the same key, or -1
      */
-    record Chains(Batch rows, List<Integer> keys, int[] first, int[] next) {}
+    private record Chains(Batch rows, List<Integer> keys, int[] first, int[] next) {}
 
     private static final int WIDE_BYTES = 4096;
+    private static final int BYTES_PER_ROW = 48;
+
+    /** A key that travels as a number is nearly always joined by place, and gets no hash index. */
+    private static final int BYTES_PER_NUMBERED_ROW = 16;
 
     /** For the chains, and an index of one key. */
     private static final long BYTES_PER_ROW = 48;
@@ -53,6 +89,7 @@ public final class JoinTable implements BuildSide {
     private final long bytes;
     private KeyIndex index;
     private Function<Batch, int[]> finder;
+    private Vector distinctKeys;
 
     private JoinTable(Chains chains) {
         this(chains, sizeInBytes(chains.rows(), chains.keys().size()), null);
@@ -70,21 +107,41 @@ public final class JoinTable implements BuildSide {
         Batch keyRows = Batches.columns(rows, keyColumns);
         long bytes = sizeInBytes(rows, keys.size());
         context.memory().set(bytes);
-        KeyIndex index = new KeyIndex(Batches.types(keyRows), rows.rows());
-        int[] first = new int[rows.rows()];
+        CodedText coded = codedKey(keyRows);
         int[] next = new int[rows.rows()];
-        Arrays.fill(first, -1);
         Arrays.fill(next, -1);
+        if (coded != null && CodeChains.suits(coded)) {
+            int[] first = CodeChains.chain(coded, keys.getFirst().nullsMatch(), next, context.checkpoint());
+            return new JoinTable(new Chains(rows, keyColumns, first, next), bytes, null);
+        }
+        KeyIndex index = new KeyIndex(Batches.types(comparable(keyRows.slice(0, 0))), rows.rows());
+        int[] first = new int[rows.rows()];
+        int keyCount = 0;
         for (int from = 0; from < rows.rows(); from += Batch.TARGET_ROWS) {
             context.checkpoint().run();
             int[] picked = matchable(rows, keys, from, Math.min(rows.rows(), from + Batch.TARGET_ROWS));
-            int[] numbers = index.add(keyRows.gather(picked, picked.length));
+            int[] numbers = index.add(comparable(keyRows.gather(picked, picked.length)));
             for (int i = 0; i < picked.length; i++) {
-                next[picked[i]] = first[numbers[i]];
-                first[numbers[i]] = picked[i];
+                if (numbers[i] < keyCount) {
+                    next[picked[i]] = next[first[numbers[i]]];
+                    next[first[numbers[i]]] = picked[i];
+                } else {
+                    first[keyCount++] = picked[i];
+                }
             }
         }
-        return new JoinTable(new Chains(rows, keyColumns, Arrays.copyOf(first, index.size()), next), bytes, index);
+        return new JoinTable(new Chains(rows, keyColumns, Arrays.copyOf(first, keyCount), next), bytes, index);
+    }
+
+    /** Null unless there is one key column, and that is coded text. */
+    private static CodedText codedKey(Batch keyRows) {
+        return keyRows.columns().size() == 1 ? ObjectVector.codesOf(keyRows.column(0)) : null;
+    }
+
+    /** The table's own keys, as its index holds them. */
+    private static Batch comparable(Batch keyRows) {
+        CodedText coded = codedKey(keyRows);
+        return coded == null ? keyRows : new Batch(keyRows.rows(), List.of(Batches.asNumbers(coded.codes())));
     }
 
     private static int[] matchable(Batch rows, List<BuildKey> keys, int from, int to) {
@@ -104,52 +161,131 @@ public final class JoinTable implements BuildSide {
     }
 
     @Override
-    public boolean mayMatch() {
-        return keyCount() > 0;
+    public void replay(Context context, Sink sink) {
+        context.emit(rows(), sink);
     }
 
     @Override
-    public void replay(Context context, Sink sink) {
-        context.emit(rows(), sink);
+    public int width() {
+        return rows().columns().size();
     }
 
     public Batch rows() {
         return chains.rows();
     }
 
-    /** The number of distinct keys that can match. */
+    @Override
     public int keyCount() {
         return chains.first().length;
     }
 
-    /** For each distinct key, how many rows have it. */
-    public IntStream rowsOfEachKey() {
-        return Arrays.stream(chains.first()).map(first -> {
-            int length = 0;
-            for (int row = first; row >= 0; row = nextMatch(row)) {
-                length++;
+    @Override
+    public IntStream rowsOfRepeatedKeys() {
+        IntStream.Builder lengths = IntStream.builder();
+        int[] next = chains.next();
+        for (int first : chains.first()) {
+            if (next[first] >= 0) {
+                int length = 0;
+                for (int row = first; row >= 0; row = next[row]) {
+                    length++;
+                }
+                lengths.add(length);
             }
-            return length;
-        });
+        }
+        return lengths.build();
     }
 
-    /** Whether a value is so wide that a batch of rows which all share it would be far too large to send. */
+    @Override
     public boolean hasWideValue() {
-        return rows().columns().stream()
-                .anyMatch(column -> column instanceof ObjectVector(var _, Object[] values)
-                        && Arrays.stream(values).anyMatch(value -> ObjectVector.widthOf(value) > WIDE_BYTES));
+        return rows().columns().stream().anyMatch(JoinTable::hasWideValue);
+    }
+
+    static boolean hasWideValue(Vector column) {
+        return column instanceof ObjectVector objects
+                && ObjectVector.codesOf(column) == null
+                && Arrays.stream(objects.values()).anyMatch(value -> ObjectVector.widthOf(value) > WIDE_BYTES);
+    }
+
+    @Override
+    List<Type> types() {
+        return Batches.types(rows());
+    }
+
+    @Override
+    Batch rowsAt(int[] rows, Batch keys) {
+        return rows().gather(rows, keys.rows());
+    }
+
+    public boolean hasSingleKey() {
+        return chains.keys().size() == 1;
     }
 
     /** The distinct values of one key column. For a composite key, rows with these values are a superset of the matches. */
     public Vector distinct(int key) {
-        Vector column = keyColumn(key);
-        Vector values = keyCount() == column.size() ? column : column.gather(chains.first(), keyCount());
-        if (chains.keys().size() == 1) {
-            return values;
+        if (hasSingleKey()) {
+            return distinctKeys();
         }
-        KeyIndex distinct = new KeyIndex(List.of(values.type()), 0);
-        distinct.add(new Batch(values.size(), List.of(values)));
+        GroupKeys distinct = new GroupKeys(List.of(keyColumn(key).type()));
+        distinct.add(new Batch(keyCount(), List.of(keyColumn(key).gather(chains.first(), keyCount()))));
         return distinct.rows().column(0);
+    }
+
+    private synchronized Vector distinctKeys() {
+        if (distinctKeys == null) {
+            Vector column = keyColumn(0);
+            distinctKeys = keyCount() == column.size() ? column : column.gather(chains.first(), keyCount());
+        }
+        return distinctKeys;
+    }
+
+    /** Its one key column, if that can travel as numbers. */
+    public Optional<Vector> numberedKeys() {
+        return hasSingleKey() ? Optional.of(keyColumn(0)).filter(KeyNumbers::canNumber) : Optional.empty();
+    }
+
+    /** Good only for sending, when its one key column travels apart. */
+    public JoinTable withoutKeyColumn() {
+        List<Vector> columns = new ArrayList<>(rows().columns());
+        columns.remove((int) chains.keys().getFirst());
+        return withColumns(columns, 0);
+    }
+
+    /**
+     * Undoes {@link #withoutKeyColumn}. The keys go no further, so it forgets their origins.
+     *
+     * @param probed whether rows will be looked up in it by key, and not only by place
+     */
+    public JoinTable withKeyColumn(Vector keys, boolean probed) {
+        CodedText coded = ObjectVector.codesOf(keys);
+        List<Vector> columns = new ArrayList<>(rows().columns());
+        columns.add(
+                chains.keys().getFirst(),
+                coded == null ? keys : new ObjectVector(new CodedText(coded.dictionary(), coded.codes())));
+        return withColumns(
+                columns, rows().sizeInBytes() + (long) (probed ? BYTES_PER_ROW : BYTES_PER_NUMBERED_ROW) * keys.size());
+    }
+
+    private JoinTable withColumns(List<Vector> columns, long newBytes) {
+        return new JoinTable(
+                new Chains(new Batch(rows().rows(), columns), chains.keys(), chains.first(), chains.next()),
+                newBytes,
+                null);
+    }
+
+    /** The rows whose key another table has too, and perhaps those whose key is repeated. Both tables have one key column. */
+    public Batch rowsWith(JoinTable keys, boolean orRepeated) {
+        int[] matches = keys.firstMatches(keyRows());
+        IntStream.Builder picked = IntStream.builder();
+        for (int place = 0; place < matches.length; place++) {
+            int first = chains.first()[place];
+            if (matches[place] >= 0 || (orRepeated && nextMatch(first) >= 0)) {
+                for (int row = first; row >= 0; row = nextMatch(row)) {
+                    picked.add(row);
+                }
+            }
+        }
+        int[] rows = picked.build().sorted().toArray();
+        return rows().gather(rows, rows.length);
     }
 
     /** One row a key, and only the key columns: all that a worker needs if it filters but does not join. */
@@ -160,24 +296,58 @@ public final class JoinTable implements BuildSide {
         return new JoinTable(new Chains(keyRows(), keys, Batches.range(0, keyCount()), next));
     }
 
-    /** With its hash index, whether or not that is built yet. */
+    @Override
     public long sizeInBytes() {
         return bytes;
     }
 
+<<<<<<< HEAD
     static long sizeInBytes(Batch rows, int keys) {
         return rows.sizeInBytes() + (BYTES_PER_ROW + BYTES_PER_FURTHER_KEY * Math.max(0, keys - 1)) * rows.rows();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    static long sizeInBytes(Batch rows) {
+        return rows.sizeInBytes() + 48L * rows.rows();
+=======
+    static long sizeInBytes(Batch rows) {
+        boolean numbered = rows.columns().stream().anyMatch(KeyNumbers::canNumber);
+        return rows.sizeInBytes() + (long) (numbered ? BYTES_PER_NUMBERED_ROW : BYTES_PER_ROW) * rows.rows();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
-    /** For each of these keys, the first row that has it, or -1. */
+    @Override
     int[] firstMatches(Batch keys) {
-        return finder().apply(keys);
+        CodedText own = hasSingleKey() ? ObjectVector.codesOf(keyColumn(0)) : null;
+        return finder().apply(
+                        own == null
+                                ? keys
+                                : new Batch(
+                                        keys.rows(), List.of(Batches.asNumbers(codesIn(own.dictionary(), (ObjectVector)
+                                                keys.column(0))))));
+    }
+
+    /** A text that the dictionary lacks gets a code that neither a text nor NULL has. */
+    private static int[] codesIn(TextDictionary dictionary, ObjectVector keys) {
+        CodedText coded = ObjectVector.codesOf(keys);
+        if (coded != null && coded.dictionary().equals(dictionary)) {
+            return coded.codes();
+        }
+        Object[] texts = keys.values().clone();
+        Arrays.setAll(texts, row -> keys.isNull(row) ? "" : texts[row]);
+        int[] codes = dictionary.findEach(texts);
+        Arrays.setAll(
+                codes,
+                row -> keys.isNull(row)
+                        ? TextDictionary.NONE
+                        : codes[row] == TextDictionary.NONE ? TextDictionary.NONE - 1 : codes[row]);
+        return codes;
     }
 
     private synchronized Function<Batch, int[]> finder() {
         if (finder == null) {
-            Optional<DenseKeys> dense =
-                    chains.keys().size() == 1 ? DenseKeys.of(keyColumn(0), chains.first()) : Optional.empty();
+            Optional<DenseKeys> dense = hasSingleKey()
+                    ? DenseKeys.of(
+                            comparable(Batches.columns(rows(), chains.keys())).column(0), chains.first())
+                    : Optional.empty();
             finder = dense.isPresent() ? dense.get()::find : this::findByHash;
             index = dense.isPresent() ? null : index;
         }
@@ -193,26 +363,50 @@ public final class JoinTable implements BuildSide {
         return matches;
     }
 
-    Vector keyColumn(int key) {
+    private Vector keyColumn(int key) {
         return rows().column(chains.keys().get(key));
     }
 
-    /** The first row that has the value at this place of {@link #distinct}, in a table with one key column. */
-    int firstRowAt(int place) {
-        return keyCount() == rows().rows() ? place : chains.first()[place];
+    /** As {@link #firstMatches}, for places in {@link #distinct}. The table has one key column. */
+    int[] firstRowsAt(LongVector places) {
+        int[] first = chains.first();
+        long[] values = places.values();
+        int[] matches = new int[values.length];
+        for (int row = 0; row < matches.length; row++) {
+            matches[row] = places.isNull(row) ? -1 : first[(int) values[row]];
+        }
+        return matches;
     }
 
+    /** For each distinct key, the first row that has it. */
+    int[] firstRows() {
+        return chains.first();
+    }
+
+    @Override
     int nextMatch(int row) {
         return chains.next()[row];
     }
 
     private Batch keyRows() {
-        return Batches.columns(rows(), chains.keys()).gather(chains.first(), keyCount());
+        return hasSingleKey()
+                ? new Batch(keyCount(), List.of(distinctKeys()))
+                : Batches.columns(rows(), chains.keys()).gather(chains.first(), keyCount());
     }
 
     private synchronized KeyIndex index() {
         if (index == null) {
+<<<<<<< HEAD
             index = CpuScheduler.keepingCore(this::buildIndex);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            Batch keyRows = keyRows();
+            index = new KeyIndex(Batches.types(keyRows), keyCount());
+            index.add(keyRows);
+=======
+            Batch keyRows = comparable(keyRows());
+            index = new KeyIndex(Batches.types(keyRows), keyCount());
+            index.add(keyRows);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         return index;
     }

@@ -18,17 +18,17 @@ import java.util.List;
  */
 final class KeyIndex {
     private static final int BYTES_PER_OBJECT = 48;
-    private static final int CACHED_ROWS = 1 << 15;
-    private static final Vector[] NO_COLUMNS = {};
+    private static final int CACHED_ROWS = 1 << 13;
 
-    /** The distinct rows. Past {@link #size} they hold NULLs, which are overwritten in place. */
+    /** The distinct rows, with room for {@link #capacity}. */
     private final Vector[] stored;
 
-    private long[] hashes = new long[0];
-    /** Open addressing, at most half full. A slot holds a row's number plus one. */
-    private int[] slots;
+    /** Open addressing, at most half full. A slot holds the low half of a row's hash, and below that its number plus one. */
+    private long[] slots = {};
 
+    private int capacity;
     private int size;
+    private boolean hasNulls;
     private long objectBytes;
 
     /** Only keeps the compiler from dropping the reads. */
@@ -46,43 +46,45 @@ final class KeyIndex {
 
     /** The number of each row, which is the next unused one if the row is new. */
     int[] add(Batch rows) {
-        Vector[] columns = rows.columns().toArray(Vector[]::new);
-        long[] hashOf = hash(rows);
-        prefetch(hashOf);
+        Search search = new Search(rows);
+        hasNulls = search.comparesNulls;
         int[] numbers = new int[rows.rows()];
         for (int row = 0; row < numbers.length; row++) {
-            if (size == hashes.length) {
+            if (size == capacity) {
                 grow(2 * size);
+                search.followStored();
             }
-            int slot = slotOf(columns, row, hashOf[row]);
+            int slot = search.slotOf(row);
             if (slots[slot] == 0) {
-                store(columns, row, hashOf[row]);
-                slots[slot] = size;
+                search.store(row);
+                slots[slot] = search.hashes[row] << Integer.SIZE | ++size;
             }
-            numbers[row] = slots[slot] - 1;
+            numbers[row] = (int) slots[slot] - 1;
         }
         return numbers;
     }
 
     /** The number of each row, or -1 if it was never added. */
     int[] find(Batch rows) {
-        Vector[] columns = rows.columns().toArray(Vector[]::new);
-        long[] hashOf = hash(rows);
-        prefetch(hashOf);
+        Search search = new Search(rows);
         int[] numbers = new int[rows.rows()];
         for (int row = 0; row < numbers.length; row++) {
-            numbers[row] = slots[slotOf(columns, row, hashOf[row])] - 1;
+            numbers[row] = (int) slots[search.slotOf(row)] - 1;
         }
         return numbers;
     }
 
     /** The distinct rows, in the order of their numbers. */
     Batch rows() {
-        return new Batch(hashes.length, List.of(stored)).gather(Batches.range(0, size), size);
+        return new Batch(
+                size,
+                Arrays.stream(stored)
+                        .map(column -> resized(column, size, hasNulls))
+                        .toList());
     }
 
     long sizeInBytes() {
-        return hashes.length * (16L + 9L * stored.length) + objectBytes;
+        return capacity * (16L + 9L * stored.length) + objectBytes;
     }
 
     static long[] hash(Batch rows) {
@@ -95,41 +97,34 @@ final class KeyIndex {
         return hashOf;
     }
 
-    /**
-     * In a table too large for the CPU's cache, a look-up is five misses in a row. This takes each step for all the rows in a
-     * loop of its own, where the misses overlap, so that the look-ups that follow find everything in the cache.
-     */
-    private void prefetch(long[] hashOf) {
-        if (hashes.length <= CACHED_ROWS) {
-            return;
+    private void grow(int rows) {
+        capacity = rows;
+        Arrays.setAll(stored, i -> resized(stored[i], rows, true));
+        long[] larger = new long[2 * rows];
+        int mask = larger.length - 1;
+        for (long entry : slots) {
+            if (entry != 0) {
+                int slot = (int) (entry >>> Integer.SIZE) & mask;
+                while (larger[slot] != 0) {
+                    slot = (slot + 1) & mask;
+                }
+                larger[slot] = entry;
+            }
         }
-        int[] numbers = new int[hashOf.length];
-        long sum = 0;
-        for (int row = 0; row < numbers.length; row++) {
-            numbers[row] = slots[(int) hashOf[row] & (slots.length - 1)];
-        }
-        for (int number : numbers) {
-            sum += hashes[Math.max(0, number - 1)];
-        }
-        for (int row = 0; row < numbers.length; row++) {
-            numbers[row] = slots[slotOf(NO_COLUMNS, row, hashOf[row])] - 1;
-        }
-        for (Vector column : stored) {
-            sum += column.gather(numbers, numbers.length).sizeInBytes();
-        }
-        prefetched = sum;
+        slots = larger;
     }
 
-    /** The slot that holds the row, or the free one where it belongs. */
-    private int slotOf(Vector[] columns, int row, long hash) {
-        int mask = slots.length - 1;
-        int slot = (int) hash & mask;
-        while (slots[slot] != 0 && !(hashes[slots[slot] - 1] == hash && same(slots[slot] - 1, columns, row))) {
-            slot = (slot + 1) & mask;
-        }
-        return slot;
+    private static Vector resized(Vector column, int rows, boolean withNulls) {
+        return switch (column) {
+            case LongVector(Type type, long[] values, boolean[] nulls) ->
+                new LongVector(type, Arrays.copyOf(values, rows), withNulls ? resized(nulls, rows) : null);
+            case DoubleVector(double[] values, boolean[] nulls) ->
+                new DoubleVector(Arrays.copyOf(values, rows), withNulls ? resized(nulls, rows) : null);
+            case ObjectVector objects -> new ObjectVector(objects.type(), Arrays.copyOf(objects.values(), rows));
+        };
     }
 
+<<<<<<< HEAD
     private boolean same(int number, Vector[] columns, int row) {
         for (int i = 0; i < columns.length; i++) {
             if (!Values.equal(stored[i], number, columns[i], row)) {
@@ -139,48 +134,132 @@ final class KeyIndex {
             }
         }
         return true;
-    }
-
-    private void store(Vector[] columns, int row, long hash) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private boolean same(int number, Vector[] columns, int row) {
         for (int i = 0; i < columns.length; i++) {
-            if (!columns[i].isNull(row)) {
-                store(stored[i], columns[i], row);
+            if (!Values.equal(stored[i], number, columns[i], row)) {
+                return false;
             }
         }
-        hashes[size++] = hash;
+        return true;
+=======
+    private static boolean[] resized(boolean[] nulls, int rows) {
+        return nulls == null ? new boolean[rows] : Arrays.copyOf(nulls, rows);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
-    private void store(Vector target, Vector source, int row) {
-        switch (target) {
-            case LongVector longs -> {
-                longs.values()[size] = ((LongVector) source).values()[row];
-                longs.nulls()[size] = false;
+    /** The look-ups for one batch. */
+    private final class Search {
+        private final Vector[] columns;
+        private final long[] hashes;
+        private final boolean comparesNulls;
+
+        /** By column, the values of the batch and the stored ones, if they are whole numbers that can be compared as they are. */
+        private final long[][] longs;
+
+        private final long[][] storedLongs;
+
+        Search(Batch rows) {
+            columns = rows.columns().toArray(Vector[]::new);
+            hashes = hash(rows);
+            longs = new long[columns.length][];
+            storedLongs = new long[columns.length][];
+            boolean anyNull = hasNulls;
+            for (Vector column : columns) {
+                anyNull |= (column instanceof LongVector whole && whole.nulls() != null)
+                        || (column instanceof DoubleVector doubles && doubles.nulls() != null);
             }
-            case DoubleVector doubles -> {
-                doubles.values()[size] = ((DoubleVector) source).values()[row];
-                doubles.nulls()[size] = false;
-            }
-            case ObjectVector objects -> {
-                Object value = ((ObjectVector) source).values()[row];
-                objects.values()[size] = value;
-                objectBytes += BYTES_PER_OBJECT + ObjectVector.widthOf(value);
+            comparesNulls = anyNull;
+            followStored();
+            if (size > CACHED_ROWS) {
+                prefetch();
             }
         }
-    }
 
-    private void grow(int capacity) {
-        int[] padded = Batches.range(0, capacity);
-        Arrays.fill(padded, size, capacity, -1);
-        Arrays.setAll(stored, i -> stored[i].gather(padded, capacity));
-        hashes = Arrays.copyOf(hashes, capacity);
-        slots = new int[2 * capacity];
-        int mask = slots.length - 1;
-        for (int number = 0; number < size; number++) {
-            int slot = (int) hashes[number] & mask;
-            while (slots[slot] != 0) {
-                slot = (slot + 1) & mask;
+        void followStored() {
+            for (int i = 0; i < columns.length; i++) {
+                if (columns[i] instanceof LongVector whole) {
+                    longs[i] = comparesNulls ? null : whole.values();
+                    storedLongs[i] = ((LongVector) stored[i]).values();
+                }
             }
-            slots[slot] = number + 1;
+        }
+
+        /**
+         * In a table too large for the CPU's cache, a look-up is several misses in a row. This takes each step for all the rows in a
+         * loop of its own, where the misses overlap, so that the look-ups that follow find everything in the cache.
+         */
+        private void prefetch() {
+            int[] numbers = new int[hashes.length];
+            int mask = slots.length - 1;
+            int count = 0;
+            for (long hash : hashes) {
+                long entry = slots[(int) hash & mask];
+                numbers[count] = (int) entry - 1;
+                count += (entry != 0 ? 1 : 0) & ((int) (entry >>> Integer.SIZE) == (int) hash ? 1 : 0);
+            }
+            long sum = 0;
+            for (int i = 0; i < stored.length; i++) {
+                long[] values = storedLongs[i];
+                if (values == null) {
+                    sum += stored[i].gather(numbers, count).sizeInBytes();
+                }
+                for (int at = 0; values != null && at < count; at++) {
+                    sum += values[numbers[at]];
+                }
+            }
+            prefetched = sum;
+        }
+
+        /** The slot that holds the row, or the free one where it belongs. */
+        int slotOf(int row) {
+            int mask = slots.length - 1;
+            int hash = (int) hashes[row];
+            for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+                long entry = slots[slot];
+                if (entry == 0 || ((int) (entry >>> Integer.SIZE) == hash && isSame((int) entry - 1, row))) {
+                    return slot;
+                }
+            }
+        }
+
+        private boolean isSame(int number, int row) {
+            for (int i = 0; i < columns.length; i++) {
+                if (longs[i] != null
+                        ? longs[i][row] != storedLongs[i][number]
+                        : !Values.equal(stored[i], number, columns[i], row)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        void store(int row) {
+            for (int i = 0; i < columns.length; i++) {
+                if (longs[i] != null) {
+                    storedLongs[i][size] = longs[i][row];
+                } else {
+                    store(stored[i], columns[i], row);
+                }
+            }
+        }
+
+        private void store(Vector target, Vector source, int row) {
+            switch (target) {
+                case LongVector whole -> {
+                    whole.values()[size] = ((LongVector) source).values()[row];
+                    whole.nulls()[size] = source.isNull(row);
+                }
+                case DoubleVector doubles -> {
+                    doubles.values()[size] = ((DoubleVector) source).values()[row];
+                    doubles.nulls()[size] = source.isNull(row);
+                }
+                case ObjectVector objects -> {
+                    Object value = ((ObjectVector) source).values()[row];
+                    objects.values()[size] = value;
+                    objectBytes += BYTES_PER_OBJECT + ObjectVector.widthOf(value);
+                }
+            }
         }
     }
 }

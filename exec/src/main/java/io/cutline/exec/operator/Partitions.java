@@ -55,24 +55,26 @@ final class Partitions implements AutoCloseable {
             return;
         }
         Batch rows = Batches.drain(Batches.types(waiting.getFirst()), waiting);
-        long[] hashes = KeyIndex.hash(Batches.columns(rows, keys));
-        int[] counts = new int[COUNT];
-        for (long hash : hashes) {
-            counts[partitionOf(hash)]++;
-        }
-        int[][] picked = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
-        for (int row = 0; row < hashes.length; row++) {
-            int partition = partitionOf(hashes[row]);
-            picked[partition][--counts[partition]] = row;
-        }
+        List<Batch> pieces = divide(rows, keys, Long.SIZE - BITS * (level + 1));
         for (int partition = 0; partition < COUNT; partition++) {
-            runs.get(partition).add(rows.gather(picked[partition], picked[partition].length));
+            runs.get(partition).add(pieces.get(partition));
         }
         memory.set(0);
     }
 
-    private int partitionOf(long hash) {
-        return (int) (hash << (BITS * level) >>> (Long.SIZE - BITS));
+    /** The rows of each partition, by the bits of their keys' hash from this one up. */
+    static List<Batch> divide(Batch rows, List<Integer> keys, int lowestBit) {
+        long[] hashes = KeyIndex.hash(Batches.columns(rows, keys));
+        int[] counts = new int[COUNT];
+        for (long hash : hashes) {
+            counts[(int) (hash >>> lowestBit) & (COUNT - 1)]++;
+        }
+        int[][] picked = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
+        for (int row = hashes.length - 1; row >= 0; row--) {
+            int partition = (int) (hashes[row] >>> lowestBit) & (COUNT - 1);
+            picked[partition][--counts[partition]] = row;
+        }
+        return Arrays.stream(picked).map(some -> rows.gather(some, some.length)).toList();
     }
 
     @Override

@@ -50,7 +50,8 @@ final class Repeats {
     @SuppressWarnings("ReferenceEquality")
     private static void markChanges(Vector column, int rows, int[] changed) {
         switch (column) {
-            case ObjectVector(var _, Object[] values) -> {
+            case ObjectVector objects -> {
+                Object[] values = objects.values();
                 for (int row = 1; row < rows; row++) {
                     changed[row] |= values[row] == values[row - 1] ? 0 : 1;
                 }

@@ -2,6 +2,8 @@ package io.cutline.exec.operator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.RowOrder;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.value.AbbreviatedKeys;
 import io.cutline.core.memory.Memory;
 import io.cutline.plan.physical.Step;
 import java.util.Arrays;
@@ -14,6 +16,7 @@ import org.apache.lucene.util.IntroSorter;
  */
 final class SortOperator extends Operator {
     private static final int COMPARISONS_PER_CHECKPOINT = 1 << 14;
+    private static final int RADIX_SORTED_ROWS = 256;
 
     private final Step.Sort step;
     private final Context context;
@@ -43,7 +46,7 @@ final class SortOperator extends Operator {
     public boolean accept(Batch rows) {
         Batch promising = worst == null ? rows : beforeWorst(rows);
         if (promising.rows() > 0) {
-            promising.split(2L * Batch.TARGET_BYTES).forEach(this::add);
+            promising.spelled().split(2L * Batch.TARGET_BYTES).forEach(this::add);
         }
         return true;
     }
@@ -124,16 +127,24 @@ final class SortOperator extends Operator {
     private final class Ranking extends IntroSelector {
         private final Batch rows;
         private final int[] positions;
+
+        /** Of the first sort key, beside each position. */
+        private final long[] keys;
+
         private int pivot;
+        private long pivotKey;
 
         Ranking(Batch rows) {
             this.rows = rows;
             positions = Batches.range(0, rows.rows());
+            SortKey first = step.keys().getFirst();
+            keys = AbbreviatedKeys.inOrder(rows.column(first.column()), first);
         }
 
         @Override
         protected void setPivot(int i) {
             pivot = positions[i];
+            pivotKey = keys[i];
         }
 
         @Override
@@ -141,7 +152,9 @@ final class SortOperator extends Operator {
             if (++comparisons % COMPARISONS_PER_CHECKPOINT == 0) {
                 context.checkpoint().run();
             }
-            return order.compare(rows, pivot, rows, positions[j]);
+            return pivotKey != keys[j]
+                    ? Long.compare(pivotKey, keys[j])
+                    : order.compare(rows, pivot, rows, positions[j]);
         }
 
         @Override
@@ -149,10 +162,13 @@ final class SortOperator extends Operator {
             int held = positions[i];
             positions[i] = positions[j];
             positions[j] = held;
+            long key = keys[i];
+            keys[i] = keys[j];
+            keys[j] = key;
         }
 
         void sort() {
-            new IntroSorter() {
+            var sorter = new IntroSorter() {
                 @Override
                 protected void setPivot(int i) {
                     Ranking.this.setPivot(i);
@@ -167,7 +183,18 @@ final class SortOperator extends Operator {
                 protected void swap(int i, int j) {
                     Ranking.this.swap(i, j);
                 }
-            }.sort(0, positions.length);
+            };
+            if (keys.length < RADIX_SORTED_ROWS) {
+                sorter.sort(0, keys.length);
+                return;
+            }
+            AbbreviatedKeys.sort(keys, positions, context.checkpoint());
+            for (int from = 0, to = 1; from < Math.min(keys.length, step.keep()); to++) {
+                if (to == keys.length || keys[to] != keys[from]) {
+                    sorter.sort(from, to);
+                    from = to;
+                }
+            }
         }
     }
 }

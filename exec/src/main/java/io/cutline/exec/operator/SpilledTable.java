@@ -29,6 +29,11 @@ public record SpilledTable(List<Type> types, List<BuildKey> keys, List<SpillRun>
     }
 
     @Override
+    public int width() {
+        return types.size();
+    }
+
+    @Override
     public boolean mayMatch() {
         return true;
     }

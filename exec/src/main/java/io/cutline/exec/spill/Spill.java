@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** One query's files, and its budget for them. For the query's own thread. */
+/** One query's files, and its budget for them. Thread-safe, but for closing it. */
 public final class Spill implements AutoCloseable {
     /**
      * @param aboveBytes {@code cutline.spill_above}: what a query's tables, groups and sorts may hold before they spill
@@ -36,7 +36,7 @@ public final class Spill implements AutoCloseable {
         }
     }
 
-    SpillFile adopt(FileChannel channel) {
+    synchronized SpillFile adopt(FileChannel channel) {
         SpillFile file = new SpillFile(this, channel);
         files.add(file);
         return file;
@@ -60,8 +60,7 @@ public final class Spill implements AutoCloseable {
         return writtenBytes;
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate")
-    void charge(int bytes) {
+    synchronized void charge(int bytes) {
         if (bytes > limits.diskBytes() - heldBytes) {
             throw ErrorCode.DISK_FULL.error(
                     "the query needs more disk than cutline.query_spill allows (", limits.diskBytes(), " bytes)");
@@ -77,7 +76,7 @@ public final class Spill implements AutoCloseable {
         folder.count(bytes);
     }
 
-    void release(SpillFile file, long bytes) {
+    synchronized void release(SpillFile file, long bytes) {
         if (files.remove(file)) {
             heldBytes -= bytes;
             folder.count(-bytes);

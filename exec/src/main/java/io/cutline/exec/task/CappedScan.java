@@ -72,7 +72,8 @@ record CappedScan(Fragment.Target target, ScanSpec scan, Optional<ScanSpec.Terms
     private static Optional<Listed> asList(Expr conjunct) {
         if (!(conjunct instanceof Expr.Call call
                 && call.op() == Op.IN
-                && Exprs.withoutWidening(call.arg(0)) instanceof Expr.Ref column)) {
+                && Exprs.withoutWidening(call.arg(0)) instanceof Expr.Ref column
+                && !column.type().isArray())) {
             return Optional.empty();
         }
         // Equal values, such as 0 and -0, would give their rows twice if they fell in two batches.

@@ -2,9 +2,13 @@ package io.cutline.exec.task;
 
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.core.wire.Tags;
+import io.cutline.exec.operator.ConciseTable;
+import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.Step;
@@ -14,12 +18,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * A scan of one index, and the steps that its rows pass through before they leave the worker.
  *
  * @param scan without term lists, which the worker makes from {@code keys}
- * @param tables those that {@code keys} and {@code steps} name
+ * @param tables those that {@code keys} and {@code steps} name. One whose keys travel in a {@link KeyList} lacks that column
+ * @param conciseTables more tables that {@code steps} name
+ * @param late one of {@code keys}, for whose column the scan gives places, as {@link LateKey} describes
+ * @param bound if its last step sorts, rows that come after this by the first key may be left out
  */
 public record Fragment(
         Goal goal,
@@ -27,7 +35,25 @@ public record Fragment(
         ScanSpec scan,
         List<KeyFilter> keys,
         Map<Integer, JoinTable> tables,
-        List<Step> steps) {
+        List<Step> steps,
+        Optional<KeyFilter> late,
+        @Added(tag = 0, skippable = true) Optional<Expr.Literal> bound,
+        @Added(tag = 1, since = 1) Map<Integer, ConciseTable> conciseTables) {
+    public Fragment(Goal goal, Target target, ScanSpec scan, List<Step> steps) {
+        this(goal, target, scan, List.of(), Map.of(), steps, Optional.empty(), Optional.empty(), Map.of());
+    }
+
+    public Fragment withTables(Map<Integer, JoinTable> others) {
+        return new Fragment(goal, target, scan, keys, others, steps, late, bound, conciseTables);
+    }
+
+    InMemoryTable table(int number) {
+        return tables.containsKey(number) ? tables.get(number) : conciseTables.get(number);
+    }
+
+    Stream<InMemoryTable> allTables() {
+        return Stream.concat(tables.values().stream(), conciseTables.values().stream());
+    }
 
     public enum Goal {
         @Tag(0)
@@ -47,10 +73,29 @@ public record Fragment(
         }
     }
 
+    /** Whether it asks only which values of this scan column occur, as for a semi or anti join. */
+    boolean wantsOnlyDistinct(int column) {
+        Step first = steps.stream()
+                .dropWhile(step -> step instanceof Step.Project project
+                        && project.columns().stream()
+                                .allMatch(value -> Exprs.withoutWidening(value) instanceof Expr.Ref))
+                .findFirst()
+                .orElse(null);
+        return scan.output().equals(List.of(column))
+                && (first instanceof Step.DistinctPlaces
+                        || (first instanceof Step.Aggregate aggregate
+                                && aggregate.calls().isEmpty()));
+    }
+
+    boolean probesByKey(int table) {
+        return steps.stream()
+                .anyMatch(step -> step instanceof Step.Probe probe && probe.table() == table && !probe.byPlace());
+    }
+
     /** Equal for fragments that differ only in their constants and have about as many keys, and so cost about the same. */
     public int shape() {
         int shape = Objects.hash(Tags.of(goal), target.index(), scan.columns(), scan.output(), keys);
-        for (JoinTable table : tables.values()) {
+        for (InMemoryTable table : allTables().toList()) {
             shape = 31 * shape + Integer.numberOfLeadingZeros(table.keyCount()) / 2;
         }
         for (Step step : steps) {
@@ -63,8 +108,9 @@ public record Fragment(
     public List<Step> merge() {
         return switch (steps.isEmpty() ? null : steps.getLast()) {
             case Step.Aggregate aggregate -> List.of(aggregate.fromStates());
+            case Step.DistinctPlaces _ -> List.of(new Step.DistinctPlaces(0));
             case Step.Sort _, Step.Limit _ -> List.of(steps.getLast());
-            case Step.GroupLimit limit -> List.of(steps.get(steps.size() - 2), limit);
+            case Step.GroupLimit _, Step.Rank _ -> List.of(steps.get(steps.size() - 2), steps.getLast());
             case null, default -> List.of();
         };
     }
@@ -89,11 +135,10 @@ public record Fragment(
     /** The input column that an output column copies, or a negative number. */
     private int inputColumn(Step step, int column) {
         return switch (step) {
-            case Step.Filter _ -> column;
+            case Step.Filter _, Step.KeyAtPlace _ -> column;
             case Step.Project project -> project.columns().get(column) instanceof Expr.Ref ref ? ref.index() : -1;
             case Step.Probe probe
-            when probe.tableIsLeft() ->
-                column - tables.get(probe.table()).rows().columns().size();
+            when probe.tableIsLeft() -> column - table(probe.table()).width();
             case Step.Probe probe -> column < probe.types().size() ? column : -1;
             default -> -1;
         };

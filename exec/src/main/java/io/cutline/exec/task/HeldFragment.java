@@ -7,11 +7,13 @@ import io.cutline.shard.ShardStore;
 /** A fragment that has reached a worker. The first request to need it decodes it. */
 final class HeldFragment implements FragmentCache.Held {
     private final Packed packed;
+    private final KeyLists keys;
     private final Memory memory;
     private final ShardStore store;
     private OpenFragment open;
 
-    HeldFragment(Packed packed, Memory memory, ShardStore store) {
+    HeldFragment(Packed packed, KeyLists keys, Memory memory, ShardStore store) {
+        this.keys = keys;
         this.packed = packed;
         this.memory = memory;
         this.store = store;
@@ -19,13 +21,19 @@ final class HeldFragment implements FragmentCache.Held {
 
     synchronized OpenFragment open() {
         if (open == null) {
+<<<<<<< HEAD
             open = CpuScheduler.keepingCore(() -> new OpenFragment(packed, memory, store));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            open = new OpenFragment(packed, memory, store);
+=======
+            open = new OpenFragment(packed, keys, memory, store);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         return open;
     }
 
     boolean isLarge() {
-        return packed.isLarge();
+        return packed.isLarge() || keys.isLarge();
     }
 
     @Override

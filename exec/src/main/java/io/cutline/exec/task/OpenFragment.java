@@ -1,7 +1,12 @@
 package io.cutline.exec.task;
 
+<<<<<<< HEAD
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.core.data.Column;
+=======
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -12,8 +17,8 @@ import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.value.Values;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
-import io.cutline.exec.operator.JoinByPositionOperator;
-import io.cutline.exec.operator.JoinTable;
+import io.cutline.exec.operator.InMemoryTable;
+import io.cutline.exec.operator.PlaceOffsetOperator;
 import io.cutline.exec.operator.Sink;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.Step;
@@ -27,7 +32,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 
 /** A fragment made ready on this node. Requests and their threads share its scanners, its tables and its sort bound. */
 final class OpenFragment {
@@ -41,18 +45,19 @@ final class OpenFragment {
     private final List<ScanSpec.Terms> terms = new ArrayList<>();
     private final SequencedMap<Integer, Scanner> scanners = new LinkedHashMap<>();
     private final AtomicReference<Object> bound = new AtomicReference<>();
+    private volatile boolean overflowed;
 
-    OpenFragment(Packed packed, Memory memory, ShardStore store) {
+    OpenFragment(Packed packed, KeyLists lists, Memory memory, ShardStore store) {
         // Decoded strings take several times their encoding, and the charge must come before they do.
         memory.set(4L * packed.size());
-        fragment = packed.unpack(Fragment.class);
+        fragment = lists.complete(packed.unpack(Fragment.class));
         memory.set(packed.size()
-                + fragment.tables().values().stream()
-                        .mapToLong(JoinTable::sizeInBytes)
-                        .sum());
+                + lists.sizeInBytes()
+                + fragment.allTables().mapToLong(InMemoryTable::sizeInBytes).sum());
         this.memory = memory;
         this.store = store;
         firstSortKey = fragment.firstSortKey();
+        fragment.bound().ifPresent(given -> tighten(given.value()));
         List<Vector> keys = fragment.keys().stream()
                 .map(filter -> fragment.tables().get(filter.table()).distinct(filter.key()))
                 .toList();
@@ -63,43 +68,29 @@ final class OpenFragment {
         for (int i = 0; i < keys.size(); i++) {
             KeyFilter filter = fragment.keys().get(i);
             Type type = fragment.scan().columns().get(filter.column()).type();
-            terms.add(new ScanSpec.Terms(filter.column(), narrow(keys.get(i), type), joinsByPlace(filter)));
+            // The worker's own check could reject the one row that the shards gave for a key.
+            boolean oneRowEach = fragment.wantsOnlyDistinct(filter.column())
+                    && capped.check().equals(Expr.TRUE);
+            terms.add(new ScanSpec.Terms(
+                    filter.column(),
+                    narrow(keys.get(i), type),
+                    fragment.late().equals(Optional.of(filter)),
+                    oneRowEach));
         }
         capped.batched().ifPresent(terms::add);
     }
 
-    /** Whether the first step is the join on these very keys, and they are text, which is dear to look up twice. The
-     * scan then gives places instead of the text, so nothing else may need that. */
-    private boolean joinsByPlace(KeyFilter filter) {
-        Column column = fragment.scan().columns().get(filter.column());
-        List<Integer> output = fragment.scan().output();
-        return column.type() == Type.TEXT
-                && !column.equals(Column.ID)
-                && Exprs.columns(capped.check()).stream()
-                        .mapToObj(fragment.scan().columns()::get)
-                        .noneMatch(column::equals)
-                && fragment.steps().stream().findFirst().orElse(null) instanceof Step.Probe probe
-                && probe.table() == filter.table()
-                && probe.keys().equals(List.of(output.indexOf(filter.column())))
-                && output.stream()
-                                .map(fragment.scan().columns()::get)
-                                .filter(column::equals)
-                                .count()
-                        == 1;
-    }
-
-    /** Starts the steps that take the rows of {@link #scanner}. */
+    /** Starts the steps that take the rows of {@link #scanner}, whose places count from the start of its batch. */
     Sink open(int batch, Context context, Sink out) {
-        List<Step> steps = fragment.steps();
+        Sink first = context.open(fragment.steps(), out);
+        int cap = fragment.target().maxTerms();
         for (ScanSpec.Terms list : terms) {
-            if (list.givesPlaces()) {
-                int cap = fragment.target().maxTerms();
-                int firstPlace = list.values().size() > cap ? batch * cap : 0;
-                Sink rest = context.open(steps.subList(1, steps.size()), out);
-                return new JoinByPositionOperator((Step.Probe) steps.getFirst(), firstPlace, context, rest);
+            if (list.givesPlaces() && batch > 0 && list.values().size() > cap) {
+                return new PlaceOffsetOperator(
+                        fragment.scan().output().indexOf(list.column()), (long) batch * cap, first);
             }
         }
-        return context.open(steps, out);
+        return first;
     }
 
     /** The join may compare a column after widening it. Keys that the column's own type cannot hold match nothing. */
@@ -149,9 +140,22 @@ final class OpenFragment {
                                 && Exprs.withoutWidening(call.arg(0)) instanceof Expr.Ref);
     }
 
+    boolean endsInAggregate() {
+        return !fragment.steps().isEmpty() && fragment.steps().getLast() instanceof Step.Aggregate;
+    }
+
     /** Whether so many rows are likely to leave that an unordered scan would overflow its page, and be thrown away. */
     boolean streams() {
         return hasManyKeys() && goesRowByRow();
+    }
+
+    /** Whether the result for some key batch has not fitted in a page on this node. */
+    boolean hasOverflowed() {
+        return overflowed;
+    }
+
+    void noteOverflow() {
+        overflowed = true;
     }
 
     /** Whether its steps keep nothing from one row to the next. */
@@ -184,9 +188,8 @@ final class OpenFragment {
             return list;
         }
         int from = batch * cap;
-        int[] picked = IntStream.range(from, from + Math.min(cap, list.values().size() - from))
-                .toArray();
-        return new ScanSpec.Terms(list.column(), list.values().gather(picked, picked.length), list.givesPlaces());
+        int to = from + Math.min(cap, list.values().size() - from);
+        return new ScanSpec.Terms(list.column(), list.values().slice(from, to), list.givesPlaces(), list.oneRowEach());
     }
 
     /**

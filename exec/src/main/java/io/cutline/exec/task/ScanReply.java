@@ -11,13 +11,19 @@ public sealed interface ScanReply {
     /**
      * Exactly the result for what lies between the request's cursors and {@code remaining}.
      *
-     * @param rows a {@link Rows}
+     * @param rows a {@link Rows}, or if {@code numbered} a {@link NumberedRows}
      * @param remaining has no cursor for a shard that is finished, and an unchanged one for a shard that is refused. If
      *     it is not empty, the worker keeps the fragment
      * @param overflowed whether the result is too large to read out of order
      */
     @Tag(0)
-    record Page(Packed rows, List<ShardCursor> remaining, List<Refusal> refusals, boolean overflowed, Work work)
+    record Page(
+            Packed rows,
+            boolean numbered,
+            List<ShardCursor> remaining,
+            List<Refusal> refusals,
+            boolean overflowed,
+            Work work)
             implements ScanReply {}
 
     /** The request left out a fragment that the worker no longer has. */
@@ -31,6 +37,10 @@ public sealed interface ScanReply {
      */
     @Tag(2)
     record Relayed(Page page, boolean givenUp, Traffic below) implements ScanReply {}
+
+    /** The request's keys came as numbers that the node could not translate. It has kept nothing. */
+    @Tag(3)
+    record Untranslated() implements ScanReply {}
 
     record Rows(List<Batch> batches) {}
 
@@ -48,6 +58,9 @@ public sealed interface ScanReply {
         @Tag(1)
         EXPIRED,
         @Tag(2)
-        NO_TRUSTED_REPLICA
+        NO_TRUSTED_REPLICA,
+        /** It has yet to build the projection without which this scan is slow. */
+        @Tag(3)
+        COLD
     }
 }

@@ -1,6 +1,8 @@
 package io.cutline.exec.task;
 
+import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.Priority;
+import io.cutline.core.wire.Added;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.List;
 import java.util.Optional;
@@ -11,16 +13,37 @@ import java.util.UUID;
  *
  * @param scan names the fragment for as long as its scan lasts
  * @param fragment left out once the worker has said that it keeps it
+ * @param keys come and go with the fragment
+ * @param numbering present if the reader would like a column of the rows as numbers
  * @param ordered whether to read in order of sequence number, which is slower but can stop anywhere
  * @param timeoutMillis after this long nobody is waiting
  * @param pageShare how many times smaller than usual the page should be, since a relay gathers several
  * @param priority at which the worker starts it
+ * @param mayDecline whether other replicas are left to ask, so that this one should refuse if it is still cold
+ * @param memoryLimit what the caller's role lets the query hold on each node
  */
 public record ScanRequest(
         UUID scan,
         Optional<Packed> fragment,
+        List<KeyList> keys,
+        Optional<NumberedRows.Wanted> numbering,
         List<ShardCursor> cursors,
         boolean ordered,
         long timeoutMillis,
         int pageShare,
-        Priority priority) {}
+        Priority priority,
+        @Added(tag = 0, skippable = true) boolean mayDecline,
+        @Added(tag = 9, skippable = true) Optional<Limit> memoryLimit) {
+    /** A page is at most this share of what its query may hold. */
+    public static final int PAGES_PER_QUERY = 128;
+
+    /** How large a page to make, on a node whose pages are usually this large. */
+    public long pageBytes(long usualBytes) {
+        return Math.min(
+                        usualBytes,
+                        memoryLimit
+                                .map(limit -> limit.value() / PAGES_PER_QUERY)
+                                .orElse(usualBytes))
+                / pageShare;
+    }
+}

@@ -10,6 +10,8 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.RowCollector;
+import io.cutline.exec.operator.Sink;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.Scanner;
 import java.time.Duration;
@@ -26,12 +28,17 @@ import java.util.function.BooleanSupplier;
 /**
  * Makes one page. It starts on one thread, and spreads over the node's cores only if it turns out to be long, or is
  * known to be heavy. It ends after a page's worth of rows or about a second, so that little is lost with the node.
+ *
+ * <p>A projection gives rows in no order, so a slice that reads one counts only if its whole result fits in the page. It is so much
+ * faster that it is tried even for a scan in order. Only a slice that overflows is then read again from the shards' parts.
  */
 final class ScanTask {
     private static final long ALONE_NANOS = Duration.ofMillis(5).toNanos();
     private static final long PAGE_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long LOOK_AT_READERS_NANOS = Duration.ofMillis(100).toNanos();
     private static final int SMALL_SLICES_PER_CORE = 8;
+    private static final double MERGED_SHARE = 0.6;
+    private static final int MERGE_BYTES_PER_BYTE = 6;
 
     private final ScanRequest request;
     private final OpenFragment fragment;
@@ -43,15 +50,27 @@ final class ScanTask {
     private final boolean heavy;
 
     private final Deque<ShardBatch> waiting = new ArrayDeque<>();
+    /** What is left for the next page without being tried. */
+    private final List<Readers.Position> deferred = new ArrayList<>();
+
     private final List<Batch> rows = new ArrayList<>();
     private final List<CompletableFuture<Void>> helpers = new ArrayList<>();
     /** Null unless the slices are key batches of the same shards. */
     private KeyBatchOrder batchOrder;
 
+<<<<<<< HEAD
     private Readers readers;
     private volatile long lookedAtReadersNanos;
     private volatile boolean overdue;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** Whether slices are read in order, or are read again so if they overflow. */
+    private boolean ordered;
+
+    private boolean projected;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private long workingSinceNanos;
+    private int slicesRead;
     private long rowBytes;
     private long docsVisited;
     private boolean begun;
@@ -77,47 +96,157 @@ final class ScanTask {
     Optional<ScanReply.Page> run(Readers readers, Stopwatch stopwatch, boolean staysHere) {
         this.readers = readers;
         try (memory) {
-            waiting.addAll(slices(readers.opened()));
+            ShardBatch first = new ShardBatch(readers.opened()).furthestBehind();
+            Scanner.Sharing sharing = first.sharing(fragment);
+            if (sharing == Scanner.Sharing.NONE_YET && request.mayDecline()) {
+                return declined(stopwatch);
+            }
+            projected = sharing == Scanner.Sharing.GROUP || sharing == Scanner.Sharing.NODE;
+            ordered = request.ordered() || fragment.streams();
             workingSinceNanos = System.nanoTime();
             lookedAtReadersNanos = workingSinceNanos;
             if (heavy) {
                 task.lowerTo(Priority.HEAVY);
-                callHelpers();
             }
+<<<<<<< HEAD
             work(false);
             // The readers must outlive every thread, so this waits after a failure too.
             helpers.forEach(CpuScheduler::await);
             if (overdue) {
                 return Optional.empty();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            work(false);
+            // The readers must outlive every thread, so this waits after a failure too.
+            helpers.forEach(CpuScheduler::await);
+=======
+            if (projected && fragment.batchCount() > 1) {
+                runByKeyBatch(first, readers.opened());
+            } else {
+                runAll(slices(readers.opened(), sharing), heavy);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
             if (failure != null) {
                 throw CutlineException.of(failure);
             }
+            mergeSlices();
             List<ShardCursor> remaining = new ArrayList<>(readers.unopened());
-            if (batchOrder != null) {
-                batchOrder.rest().forEach(shard -> remaining.add(shard.cursor()));
-            } else {
-                waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
-            }
-            var page = new ScanReply.Rows(rows);
+            deferred.forEach(shard -> remaining.add(shard.cursor()));
+            waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
+            var numbered = request.numbering().flatMap(wanted -> NumberedRows.of(rows, wanted, true, memory));
+            Object page = numbered.isPresent() ? numbered.get() : new ScanReply.Rows(rows);
             // An unordered page can far overshoot its size, and waits in less memory when it is encoded.
             Packed packed = staysHere && (request.ordered() || rowBytes <= pageBytes)
                     ? Packed.staying(page, rowBytes)
+<<<<<<< HEAD
                     : Packed.of(Codec.of(ScanReply.Rows.class), page, memory);
             return Optional.of(new ScanReply.Page(
                     packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited, cpu.delay())));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                    : Packed.of(Codec.of(ScanReply.Rows.class), page, memory);
+            return new ScanReply.Page(
+                    packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited, cpu.delay()));
+=======
+                    : numbered.map(some -> Packed.of(Codec.of(NumberedRows.class), some, memory))
+                            .orElseGet(
+                                    () -> Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(rows), memory));
+            return new ScanReply.Page(
+                    packed,
+                    numbered.isPresent(),
+                    remaining,
+                    readers.refusals(),
+                    overflowed,
+                    stopwatch.work(docsVisited, cpu.delay()));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
-    private List<ShardBatch> slices(List<Readers.Position> shards) {
-        ShardBatch all = new ShardBatch(shards);
-        Scanner.Sharing sharing = request.ordered() ? Scanner.Sharing.NONE : all.sharing(fragment);
-        if (sharing == Scanner.Sharing.GROUP && fragment.batchCount() == 1) {
-            return ShardBatch.of(shards, 1, Long.MAX_VALUE);
+    /**
+     * Merges the slices' groups, so that fewer travel and the coordinator has less to do. Slices that found few repeats within
+     * themselves will hardly have more in common. Nor do key batches, which have keys of their own.
+     */
+    private void mergeSlices() {
+        if (slicesRead < 2
+                || !fragment.endsInAggregate()
+                || fragment.batchCount() > 1
+                || request.numbering().isPresent()) {
+            return;
         }
-        if (sharing != Scanner.Sharing.NONE) {
-            batchOrder = new KeyBatchOrder(all);
-            return all.byKeyBatch(fragment.batchCount());
+        long groups = rows.stream().mapToLong(Batch::rows).sum();
+        try (Memory working = fragment.memory().part()) {
+            if (groups < Batch.TARGET_ROWS
+                    || groups > MERGED_SHARE * docsVisited
+                    || !working.trySet(MERGE_BYTES_PER_BYTE * rowBytes)) {
+                return;
+            }
+            working.set(0);
+            RowCollector merged = new RowCollector(working);
+            Context context = new Context(working, this::checkpoint, _ -> null, Optional.empty());
+            Sink merge = context.open(fragment.fragment().merge(), merged);
+            rows.forEach(batch -> context.emit(batch, merge));
+            rows.clear();
+            merge.finish();
+            rows.addAll(merged.batches());
+            rowBytes = working.used();
+        }
+    }
+
+    private ScanReply.Page declined(Stopwatch stopwatch) {
+        List<ScanReply.Refusal> refusals = request.cursors().stream()
+                .map(cursor -> new ScanReply.Refusal(cursor.shard(), ScanReply.Reason.COLD))
+                .toList();
+        Packed none = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(List.of()), memory);
+        return new ScanReply.Page(none, false, request.cursors(), refusals, false, stopwatch.work(0, cpu.delay()));
+    }
+
+    /**
+     * Long lists are divided by key batch, since dividing the shards would repeat every look-up. Shards that are ahead of the
+     * others wait for them.
+     */
+    private void runByKeyBatch(ShardBatch first, List<Readers.Position> all) {
+        all.stream().filter(shard -> shard.cursor().batch() > first.batch()).forEach(deferred::add);
+        List<Readers.Position> rest = first.shards();
+        if (!first.isMidway()) {
+            int end = deferred.stream()
+                    .mapToInt(shard -> shard.cursor().batch())
+                    .min()
+                    .orElse(fragment.batchCount());
+            batchOrder = new KeyBatchOrder(first);
+            ordered = false;
+            // Once one batch has overflowed the next may well, and all that helpers had done beside it would be lost.
+            runAll(first.byKeyBatch(end), !fragment.hasOverflowed());
+            waiting.clear();
+            rest = batchOrder.rest();
+            batchOrder = null;
+            if (!overflowed || rest.isEmpty() || failure != null) {
+                overflowed = false;
+                deferred.addAll(rest);
+                return;
+            }
+            fragment.noteOverflow();
+        }
+        ordered = true;
+        overflowed = false;
+        begun = false;
+        rowBytes = rows.stream().mapToLong(Batch::sizeInBytes).sum();
+        runAll(ShardBatch.of(rest, SMALL_SLICES_PER_CORE * cpu.cores()), true);
+    }
+
+    private void runAll(List<ShardBatch> slices, boolean withHelpers) {
+        waiting.addAll(slices);
+        if (withHelpers) {
+            callHelpers();
+        }
+        work(false);
+        // The readers must outlive every thread, so this waits after a failure too.
+        helpers.forEach(CpuScheduler::await);
+        helpers.clear();
+    }
+
+    private List<ShardBatch> slices(List<Readers.Position> shards, Scanner.Sharing sharing) {
+        if (projected && !ordered) {
+            return sharing == Scanner.Sharing.GROUP
+                    ? ShardBatch.of(shards, 1, Long.MAX_VALUE)
+                    : List.of(new ShardBatch(shards));
         }
         if (heavy && fragment.goesRowByRow()) {
             // The shares of a join arrive together. In one order they would all wait for whichever builds a column
@@ -136,12 +265,36 @@ final class ScanTask {
 
     private void work(boolean helper) {
         try {
+<<<<<<< HEAD
             Effort.under(this::checkpoint, () -> takeSlices(helper));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            for (ShardBatch slice = take(); slice != null; slice = take()) {
+                Context context = new Context(
+                        memory.part(), this::checkpoint, fragment.fragment().tables()::get, Optional.empty());
+                checkpoint();
+                ShardBatch.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
+                add(slice, outcome, context.memory().used());
+                if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
+                    callHelpers();
+                }
+            }
+=======
+            for (ShardBatch slice = take(); slice != null; slice = take()) {
+                boolean triesProjection = ordered && projected && !slice.isMidway();
+                if (!read(slice, ordered && !triesProjection)) {
+                    read(slice, true);
+                }
+                if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
+                    callHelpers();
+                }
+            }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         } catch (RuntimeException | Error e) {
             fail(e);
         }
     }
 
+<<<<<<< HEAD
     private void takeSlices(boolean helper) {
         for (ShardBatch slice = take(); slice != null; slice = take()) {
             Context context = new Context(
@@ -153,6 +306,25 @@ final class ScanTask {
                 callHelpers();
             }
         }
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** False if it overflowed, and should be read in order instead. */
+    private boolean read(ShardBatch slice, boolean inOrder) {
+        Context context = new Context(memory.part(), this::checkpoint, fragment.fragment()::table, Optional.empty());
+        checkpoint();
+        ShardBatch.Outcome outcome = slice.run(fragment, context, request, inOrder, pageBytes);
+        if (ordered && !inOrder && outcome.overflowed()) {
+            context.memory().close();
+            addVisits(outcome);
+            return false;
+        }
+        add(slice, outcome, context.memory().used());
+        return true;
+    }
+
+    private synchronized void addVisits(ShardBatch.Outcome outcome) {
+        docsVisited += outcome.docsVisited();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private void checkpoint() {
@@ -200,12 +372,17 @@ final class ScanTask {
     }
 
     private synchronized void add(ShardBatch slice, ShardBatch.Outcome outcome, long bytes) {
+        slicesRead++;
         rowBytes += bytes;
-        docsVisited += outcome.docsVisited();
+        addVisits(outcome);
         overflowed |= outcome.overflowed();
         if (batchOrder == null) {
             rows.addAll(outcome.rows());
-            waiting.addAll(ShardBatch.of(outcome.rest(), 1));
+            if (projected && fragment.batchCount() > 1) {
+                deferred.addAll(outcome.rest());
+            } else {
+                waiting.addAll(ShardBatch.of(outcome.rest(), 1));
+            }
             return;
         }
         batchOrder.add(slice.batch(), outcome).forEach(counted -> rows.addAll(counted.rows()));

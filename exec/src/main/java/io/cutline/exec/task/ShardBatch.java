@@ -10,10 +10,12 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Shards that one thread scans together, for one key batch, into one set of operators. */
 record ShardBatch(List<Readers.Position> shards) {
     private static final long MOST_DOCUMENTS = 2_500_000;
+    private static final int TABLE_PAGES = 4;
 
     /**
      * @param rest what remains of these shards, as a slice of its own
@@ -54,11 +56,23 @@ record ShardBatch(List<Readers.Position> shards) {
         return slices;
     }
 
+    /** Those of these shards that are at the lowest key batch. */
+    ShardBatch furthestBehind() {
+        int lowest =
+                shards.stream().mapToInt(shard -> shard.cursor().batch()).min().orElse(0);
+        return new ShardBatch(shards.stream()
+                .filter(shard -> shard.cursor().batch() == lowest)
+                .toList());
+    }
+
+    /** Whether a cursor lies inside a shard, where only a scan in order can start. */
+    boolean isMidway() {
+        return shards.stream().anyMatch(shard -> shard.cursor().afterSeqNo() >= 0);
+    }
+
     /** Among which of these shards an unordered scan would share its work. */
     Scanner.Sharing sharing(OpenFragment fragment) {
-        boolean alike = !shards.isEmpty()
-                && shards.stream().allMatch(shard -> shard.cursor().batch() == batch());
-        return alike && fragment.fragment().goal() != Fragment.Goal.SAMPLE && !fragment.streams()
+        return !shards.isEmpty() && fragment.fragment().goal() != Fragment.Goal.SAMPLE
                 ? fragment.scanner(batch()).sharing(readers(), fragment.firstSortKey())
                 : Scanner.Sharing.NONE;
     }
@@ -106,15 +120,15 @@ record ShardBatch(List<Readers.Position> shards) {
     }
 
     /** Leaves the context's memory charged for the rows. */
-    Outcome run(OpenFragment fragment, Context context, boolean ordered, long pageBytes) {
+    Outcome run(OpenFragment fragment, Context context, ScanRequest request, boolean ordered, long pageBytes) {
         Scanner scanner = fragment.scanner(batch());
         if (fragment.fragment().goal() == Fragment.Goal.SAMPLE) {
             return new Outcome(List.of(sample(scanner).toRow()), List.of(), 0, false);
         }
         // What the scan holds for a moment does not count towards the page.
         try (Memory reading = fragment.memory().part()) {
-            Feed feed = new Feed(fragment, batch(), context, reading, pageBytes);
-            return ordered || fragment.streams() ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
+            Feed feed = new Feed(fragment, batch(), context, reading, pageBytes, request.numbering());
+            return ordered ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
         }
     }
 
@@ -157,17 +171,28 @@ record ShardBatch(List<Readers.Position> shards) {
         private final Memory reading;
         private final RowCollector output;
         private final Sink first;
+        private final boolean groups;
         private boolean wanted = true;
         private boolean overPage;
         private long throughSeqNo;
 
-        Feed(OpenFragment fragment, int batch, Context context, Memory reading, long pageBytes) {
+        Feed(
+                OpenFragment fragment,
+                int batch,
+                Context context,
+                Memory reading,
+                long pageBytes,
+                Optional<NumberedRows.Wanted> numbering) {
             this.fragment = fragment;
             this.reading = reading;
             this.context = context;
             this.pageBytes = pageBytes;
+            groups = fragment.endsInAggregate();
             output = new RowCollector(context.memory());
-            first = fragment.open(batch, context, output);
+            first = fragment.open(
+                    batch,
+                    context,
+                    numbering.map(wanted -> wanted.originatingHere(output)).orElse(output));
         }
 
         @Override
@@ -175,7 +200,7 @@ record ShardBatch(List<Readers.Position> shards) {
             context.checkpoint().run();
             if (rows.rows() > 0) {
                 wanted = first.accept(rows);
-                overPage = context.memory().used() > pageBytes;
+                overPage = isOverPage(context.memory().used());
                 fragment.tighten(first.bound());
             }
             return wanted && !overPage;
@@ -195,6 +220,16 @@ record ShardBatch(List<Readers.Position> shards) {
         @Override
         public MemoryAccount memory() {
             return context.account(reading);
+        }
+
+        /** Groups take several times as much in a hash table as in a page. They may, while the node has memory to spare. */
+        private boolean isOverPage(long bytes) {
+            if (bytes <= pageBytes || !groups || bytes > TABLE_PAGES * pageBytes) {
+                return bytes > pageBytes;
+            }
+            try (Memory spare = fragment.memory().part()) {
+                return !spare.trySet(TABLE_PAGES * pageBytes);
+            }
         }
 
         boolean isFull() {

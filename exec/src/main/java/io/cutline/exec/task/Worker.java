@@ -10,6 +10,7 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.exec.keys.Translator;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardStore;
@@ -31,6 +32,7 @@ public final class Worker implements AutoCloseable {
 
     private final SharedReaders sharedReaders;
     private final ShardStore store;
+    private final Translator translator;
     private final FragmentCache<HeldFragment> fragments;
     private final CpuScheduler cpu;
     private final long pageBytes;
@@ -40,24 +42,27 @@ public final class Worker implements AutoCloseable {
     public Worker(
             LocalShards shards,
             ShardStore store,
+            Translator translator,
             Scheduler scheduler,
             Supplier<Memory> accounts,
             CpuScheduler cpu,
             long pageBytes) {
         this.sharedReaders = new SharedReaders(shards);
         this.store = store;
+        this.translator = translator;
         this.cpu = cpu;
         this.pageBytes = pageBytes;
         fragments = new FragmentCache<>(
-                request -> new HeldFragment(request.fragment().orElseThrow(), accounts.get(), store),
+                (request, keys) -> new HeldFragment(
+                        request.fragment().orElseThrow(), keys, accounts.get().within(request.memoryLimit()), store),
                 scheduler::nanoTime);
         scheduler.repeat(SWEEP_PAUSE, fragments::dropUnused);
         scheduler.repeat(SWEEP_PAUSE, sharedReaders::dropAll);
     }
 
     public void serve(Transport transport) {
-        transport.serve(WorkerCalls.SCAN, (_, request) -> start(request, false));
-        transport.serve(WorkerCalls.BULK_SCAN, (_, request) -> start(request, false));
+        transport.serve(WorkerCalls.SCAN, (from, request) -> start(request, Optional.of(from)));
+        transport.serve(WorkerCalls.BULK_SCAN, (from, request) -> start(request, Optional.of(from)));
         transport.serve(WorkerCalls.RELEASE, (_, scan) -> {
             fragments.release(scan);
             return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
@@ -88,21 +93,26 @@ public final class Worker implements AutoCloseable {
 
     /** Answers on the caller's thread, which is that of a query of this node. */
     public void answerHere(ScanRequest request, CompletableFuture<ScanReply> reply, BooleanSupplier cancelled) {
-        answer(request, System.nanoTime(), true, reply, () -> reply.isDone() || cancelled.getAsBoolean());
+        answer(request, System.nanoTime(), Optional.empty(), reply, () -> reply.isDone() || cancelled.getAsBoolean());
     }
 
-    /** Answers in a task of its own. A page that stays on this node is not encoded. */
-    public CompletableFuture<ScanReply> start(ScanRequest request, boolean staysHere) {
+    /** Answers this node, in a task of its own. The page is not encoded. */
+    public CompletableFuture<ScanReply> start(ScanRequest request) {
+        return start(request, Optional.empty());
+    }
+
+    /** @param from empty for this node */
+    private CompletableFuture<ScanReply> start(ScanRequest request, Optional<String> from) {
         CompletableFuture<ScanReply> reply = new CompletableFuture<>();
         long arrivedNanos = System.nanoTime();
-        cpu.start(new Task(request.priority()), () -> answer(request, arrivedNanos, staysHere, reply, reply::isDone));
+        cpu.start(new Task(request.priority()), () -> answer(request, arrivedNanos, from, reply, reply::isDone));
         return reply;
     }
 
     private void answer(
             ScanRequest request,
             long arrivedNanos,
-            boolean staysHere,
+            Optional<String> from,
             CompletableFuture<ScanReply> reply,
             BooleanSupplier abandoned) {
         Stopwatch stopwatch = Stopwatch.since(arrivedNanos);
@@ -110,11 +120,26 @@ public final class Worker implements AutoCloseable {
         BooleanSupplier unwanted = () -> abandoned.getAsBoolean() || stopwatch.elapsedNanos() > timeoutNanos;
         running.incrementAndGet();
         try {
+            requireWanted(unwanted);
+            Optional<KeyLists> keys =
+                    CpuScheduler.await(KeyLists.receive(request.keys(), from.orElseGet(translator::self), translator));
+            if (keys.isEmpty()) {
+                reply.complete(new ScanReply.Untranslated());
+                return;
+            }
             reply.complete(fragments
+<<<<<<< HEAD
                     .enter(request)
                     .<ScanReply>map(entry -> Effort.under(
                             () -> ScanTask.checkpoint(unwanted),
                             () -> page(request, stopwatch, staysHere, entry, unwanted)))
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                    .enter(request)
+                    .<ScanReply>map(entry -> page(request, stopwatch, staysHere, entry, unwanted))
+=======
+                    .enter(request, keys.get())
+                    .<ScanReply>map(entry -> page(request, stopwatch, from.isEmpty(), entry, unwanted))
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                     .orElseGet(ScanReply.Forgotten::new));
         } catch (RuntimeException | Error e) {
             CutlineException failure = CutlineException.of(e);
@@ -127,6 +152,12 @@ public final class Worker implements AutoCloseable {
         }
     }
 
+    private static void requireWanted(BooleanSupplier abandoned) {
+        if (abandoned.getAsBoolean()) {
+            throw ErrorCode.CANCELLED.error("the scan was abandoned before it began");
+        }
+    }
+
     private ScanReply.Page page(
             ScanRequest request,
             Stopwatch stopwatch,
@@ -135,6 +166,7 @@ public final class Worker implements AutoCloseable {
             BooleanSupplier abandoned) {
         boolean moreToCome = false;
         try {
+<<<<<<< HEAD
             while (true) {
                 ScanTask.checkpoint(abandoned);
                 OpenFragment fragment = entry.held().open();
@@ -151,6 +183,25 @@ public final class Worker implements AutoCloseable {
                 }
                 // The page starts over at the same cut, on readers that find those rows in segments.
                 sharedReaders.dropAll();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            if (abandoned.getAsBoolean()) {
+                throw ErrorCode.CANCELLED.error("the scan was abandoned before it began");
+            }
+            OpenFragment fragment = entry.held().open();
+            try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
+                ScanReply.Page page = new ScanTask(request, fragment, cpu, pageBytes / request.pageShare(), abandoned)
+                        .run(readers, stopwatch, staysHere);
+                moreToCome = (!page.remaining().isEmpty() || entry.held().isLarge()) && !abandoned.getAsBoolean();
+                return page;
+=======
+            requireWanted(abandoned);
+            OpenFragment fragment = entry.held().open();
+            try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
+                ScanReply.Page page = new ScanTask(request, fragment, cpu, request.pageBytes(pageBytes), abandoned)
+                        .run(readers, stopwatch, staysHere);
+                moreToCome = (!page.remaining().isEmpty() || entry.held().isLarge()) && !abandoned.getAsBoolean();
+                return page;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
         } finally {
             entry.leave(moreToCome);

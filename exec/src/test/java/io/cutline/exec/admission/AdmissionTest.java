@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.cpu.QueueDelay;
+import io.cutline.core.memory.Memory;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +19,7 @@ class AdmissionTest {
     private final Simulation sim = new Simulation(1);
     private QueueDelay delay = QueueDelay.NONE;
     private final Admission admission =
-            new Admission("node", 1, sim.start("node"), () -> delay, () -> false, ColdStart.ofFreshNode());
+            new Admission("node", 1, sim.start("node"), () -> delay, new ColdStart(sim::nowNanos, sim::nowNanos));
 
     private List<Ticket> enter(int count, Duration maxWait) {
         return Stream.generate(() -> admission.enter(1, maxWait)).limit(count).toList();
@@ -36,6 +39,38 @@ class AdmissionTest {
         assertThat(begun(tickets)).isEqualTo(window + 1);
         tickets.getLast().close();
         assertThat(admission.waiting()).isEqualTo(100 - window - 2);
+    }
+
+    @Test
+    void bigQueriesRunTwoAtATimeInOrderAndHoldUpNeitherTasksNorLightQueries() {
+        Memory memory = Memory.ofNode(1 << 20);
+        List<Permit> big = Stream.generate(() -> Permit.forQuery(admission, memory, 1 << 20))
+                .limit(5)
+                .toList();
+        big.forEach(Permit::markBig);
+        var granted = big.stream().map(Permit::queue).toList();
+        assertThat(granted).extracting(CompletableFuture::isDone).containsExactly(true, true, false, false, false);
+
+        Permit light = Permit.forQuery(admission, memory, 1 << 20);
+        assertThat(light.queue()).isDone();
+        assertThatThrownBy(light::moveAmongBig).isInstanceOf(Permit.Preempted.class);
+        assertThat(Permit.forTask(admission, memory, 1 << 20).queue()).isDone();
+        assertThat(admission.executing()).isEqualTo(4);
+
+        big.get(2).leave();
+        big.get(0).leave();
+        big.get(0).leave();
+        assertThat(granted.get(3)).isDone();
+        assertThat(granted.get(4)).isNotDone();
+    }
+
+    @Test
+    void manyCoordinatorsTogetherLetInNoMoreThanAFewDozenWould() {
+        delay = FULL;
+        admission.shareAmong(96);
+        enter(500, Duration.ZERO);
+        sim.run(Duration.ofSeconds(1));
+        assertThat(admission.shortWindow()).isEqualTo(2);
     }
 
     @Test
@@ -64,6 +99,26 @@ class AdmissionTest {
         long before = begun(tickets);
         sim.run(Duration.ofMillis(100));
         assertThat(begun(tickets)).isGreaterThanOrEqualTo(before + admission.shortWindow());
+    }
+
+    @Test
+    void aFewClientsAreNotRefusedWhileTheCompilerRestsButManyAre() {
+        delay = FULL;
+        long restsFromNanos = sim.nowNanos() + Duration.ofSeconds(1).toNanos();
+        var coldStart = new ColdStart(() -> Math.min(sim.nowNanos(), restsFromNanos), sim::nowNanos);
+        Admission door = new Admission("other", 1, sim.start("other"), () -> delay, coldStart);
+        IntFunction<List<Ticket>> enter = count -> Stream.generate(() -> door.enter(1, Duration.ofSeconds(2)))
+                .limit(count)
+                .toList();
+        for (int second = 0; second < 12; second += 3) {
+            List<Ticket> few = enter.apply(20);
+            sim.run(Duration.ofSeconds(3));
+            few.forEach(Ticket::close);
+        }
+        assertThat(door.refused()).isZero();
+        var _ = enter.apply(40);
+        sim.run(Duration.ofSeconds(3));
+        assertThat(door.refused()).isPositive();
     }
 
     @Test

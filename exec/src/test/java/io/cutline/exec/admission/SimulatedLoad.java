@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,13 +48,14 @@ final class SimulatedLoad {
     CompletableFuture<Void> outage = CompletableFuture.completedFuture(null);
 
     SimulatedLoad(long seed) {
-        this(seed, ColdStart::over);
+        this(seed, Duration.ZERO);
     }
 
-    SimulatedLoad(long seed, Supplier<ColdStart> coldStart) {
+    /** @param compilingFor from the start, each node's compiler keeps two threads busy for this long */
+    SimulatedLoad(long seed, Duration compilingFor) {
         sim = new Simulation(seed);
         nodes = IntStream.range(0, NODES)
-                .mapToObj(i -> new Node("n" + i, coldStart.get()))
+                .mapToObj(i -> new Node("n" + i, compilingFor))
                 .toList();
     }
 
@@ -154,9 +154,10 @@ final class SimulatedLoad {
         private int running;
         private int open;
 
-        Node(String name, ColdStart coldStart) {
+        Node(String name, Duration compilingFor) {
             this.name = name;
-            admission = new Admission(name, CORES, sim.start(name), this::delay, () -> false, coldStart);
+            var coldStart = new ColdStart(() -> 2 * Math.min(sim.nowNanos(), compilingFor.toNanos()), queue::usedNanos);
+            admission = new Admission(name, CORES, sim.start(name), this::delay, coldStart);
         }
 
         private QueueDelay delay() {

@@ -16,6 +16,7 @@ import io.cutline.exec.Engine.DynamicFilterMode;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
 import io.cutline.exec.exchange.Relay;
+import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.plan.logical.Plan;
@@ -185,12 +186,12 @@ class KeyExplosionTest {
     }
 
     @Test
-    void thePlannerSendsAFilterOnlyForManyKeysThatMatchFewRows() throws IOException {
+    void thePlannerSendsTextAsAFilterOnlyForManyKeysThatMatchFewRows() throws IOException {
         int many = 12_000;
         // The first few keys are hot: they have nearly all the facts.
         start(
                 REAL_CAP,
-                8 << 20,
+                TestCluster.SETTINGS.with(KeyNumbering.OFF),
                 IntStream.range(0, many + 10).mapToObj(KeyExplosionTest::row).toList(),
                 IntStream.range(0, 120_000)
                         .mapToObj(i -> row(i % 100 == 0 ? i : many + i % 10))
@@ -212,7 +213,7 @@ class KeyExplosionTest {
     @Test
     void aLargeKeySetReachesEachNodeOnceHoweverManyPagesFollow() throws IOException {
         List<List<Object>> rows = rowsWithLongKeys();
-        start(SMALL_CAP * 10, 100_000, rows.subList(0, 1000), rows);
+        start(SMALL_CAP * 10, 1_000, rows.subList(0, 1000), rows);
         List<String> receivers = new CopyOnWriteArrayList<>();
         cluster.network.watchRequests((node, request) -> {
             if (request instanceof ScanRequest scan
@@ -239,7 +240,7 @@ class KeyExplosionTest {
     @Test
     void aLargeKeySetGoesDownEachEdgeOfATreeOnceHoweverManyPagesFollow() throws IOException {
         List<List<Object>> rows = rowsWithLongKeys();
-        start(20, TestCluster.settings(2_000).with(new Branching(1, 2)), rows.subList(0, 1000), rows);
+        start(20, TestCluster.settings(100).with(new Branching(1, 2)), rows.subList(0, 1000), rows);
         List<ScanRequest> requests = new CopyOnWriteArrayList<>();
         cluster.network.watchRequests((_, request) -> {
             switch (request) {

@@ -231,7 +231,8 @@ class PartitionedJoinTest {
         start(64 << 20);
         Plan endless = JOIN;
         for (int i = 0; i < 4; i++) {
-            endless = new Plan.Join(Plan.Join.Kind.INNER, endless, scan("suppliers", 500), List.of(), Expr.TRUE);
+            // Inner joins would be put in another order, which is not divided.
+            endless = new Plan.Join(Plan.Join.Kind.LEFT, endless, scan("suppliers", 500), List.of(), Expr.TRUE);
         }
         try (Execution execution = cluster.start("n3", count(endless))) {
             CompletableFuture.runAsync(execution::next, Thread::startVirtualThread);

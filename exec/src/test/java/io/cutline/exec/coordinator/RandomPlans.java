@@ -12,13 +12,22 @@ import io.cutline.core.expr.SortKey;
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Makes rows and plans over indices of one mapping. Values come from small sets, so that keys repeat and collide. */
-public record RandomPlans(RandomGenerator random, List<String> indices) {
+/**
+ * Makes rows and plans over indices of one mapping. Values come from small sets, so that keys repeat and collide.
+ *
+ * @param onKeywords whether every scan gives its keyword, and joins prefer text as their key
+ */
+public record RandomPlans(RandomGenerator random, List<String> indices, boolean onKeywords) {
+    public RandomPlans(RandomGenerator random, List<String> indices) {
+        this(random, indices, false);
+    }
+
     public static final Mapping MAPPING = new Mapping(List.of(
             new Mapping.Field("k", FieldType.KEYWORD),
             new Mapping.Field("i", FieldType.INTEGER),
@@ -114,12 +123,47 @@ public record RandomPlans(RandomGenerator random, List<String> indices) {
         return joined;
     }
 
-    private Plan scan() {
-        Expr filter = random.nextBoolean()
+    /** The first index is joined to the second by keyword, and to each of the others by a number, in any order and of any kind. */
+    public Plan star() {
+        List<Integer> all = IntStream.range(0, COLUMNS.size()).boxed().toList();
+        Plan joined = new Plan.Scan(indices.getFirst(), COLUMNS, someFilter(), all);
+        int factsAt = 0;
+        for (int dimension : shuffled(3).subList(0, random.nextInt(2, 4))) {
+            int column = dimension == 0 ? 0 : any(List.of(1, 1, 1, 2, 4));
+            List<Integer> output = shuffled(COLUMNS.size()).subList(0, random.nextInt(1, 4));
+            if (!output.contains(column)) {
+                output.set(random.nextInt(output.size()), column);
+            }
+            Plan other = new Plan.Scan(indices.get(Math.max(1, dimension)), COLUMNS, someFilter(), output);
+            var kind = random.nextBoolean() ? Plan.Join.Kind.INNER : any(List.of(Plan.Join.Kind.values()));
+            boolean factsAreLeft = kind != Plan.Join.Kind.INNER || random.nextBoolean();
+            Plan left = factsAreLeft ? joined : other;
+            Plan right = factsAreLeft ? other : joined;
+            var key = factsAreLeft
+                    ? new Plan.Join.Key(factsAt + column, output.indexOf(column), false)
+                    : new Plan.Join.Key(output.indexOf(column), factsAt + column, false);
+            Expr residual =
+                    random.nextInt(6) == 0 ? condition(Reference.concat(left.types(), right.types())) : Expr.TRUE;
+            joined = new Plan.Join(kind, left, right, List.of(key), residual);
+            factsAt += factsAreLeft ? 0 : output.size();
+        }
+        return random.nextInt(3) == 0 ? project(joined) : aggregate(joined);
+    }
+
+    private Expr someFilter() {
+        return random.nextBoolean()
                 ? Expr.TRUE
                 : condition(COLUMNS.stream().map(Column::type).toList());
-        return new Plan.Scan(
-                any(indices), COLUMNS, filter, shuffled(COLUMNS.size()).subList(0, random.nextInt(2, 6)));
+    }
+
+    private Plan scan() {
+        Expr filter = someFilter();
+        String index = any(indices);
+        List<Integer> output = shuffled(COLUMNS.size()).subList(0, random.nextInt(2, 6));
+        if (onKeywords && !output.contains(0)) {
+            output.set(random.nextInt(output.size()), 0);
+        }
+        return new Plan.Scan(index, COLUMNS, filter, output);
     }
 
     private Plan values() {
@@ -152,7 +196,11 @@ public record RandomPlans(RandomGenerator random, List<String> indices) {
     private Plan join(Plan left, Plan right) {
         List<Plan.Join.Key> keys = new ArrayList<>();
         int wanted = any(List.of(0, 1, 1, 1, 1, 1, 1, 2, 2));
-        for (int column : shuffled(left.types().size())) {
+        List<Integer> candidates = shuffled(left.types().size());
+        if (onKeywords) {
+            candidates.sort(Comparator.comparing(column -> left.types().get(column) != Type.TEXT));
+        }
+        for (int column : candidates) {
             shuffled(right.types().size()).stream()
                     .filter(other -> keys.size() < wanted
                             && right.types().get(other) == left.types().get(column))

@@ -3,21 +3,27 @@ package io.cutline.exec.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
+import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.exec.spill.Spill;
+import io.cutline.exec.task.Fragment;
+import io.cutline.exec.task.ScanRequest;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ProjectionMode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -122,6 +128,127 @@ public class RandomPlansTest {
         }
     }
 
+    /** Half way, the shards gain keys that no node has translated. Lost replies include those that spell numbers. */
+    @ParameterizedTest(
+            name =
+                    "numbers {0}, projections {1}, cap {2}, pages of {3} bytes, {4}% of replies lost, shares of {5} rows, fan-out {6}")
+    @CsvSource({
+        "ON, ON, 65000, 8000000, 0, 1000, 0",
+        "ON, OFF, 2, 3000, 5, 20, 0",
+        "ON, RANDOM, 8, 6000, 5, 1000, 2",
+        "RANDOM, RANDOM, 8, 6000, 5, 20, 2",
+        "RANDOM, ON, 65000, 8000000, 0, 1000, 0",
+        "OFF, ON, 8, 6000, 0, 1000, 0"
+    })
+    void plansGiveTheSameRowsWhetherKeysTravelAsNumbersOrAsText(
+            KeyNumbering numbering,
+            ProjectionMode projections,
+            int cap,
+            long pageBytes,
+            int lostPercent,
+            long taskRows,
+            int fanOut)
+            throws IOException {
+        RandomPlans random = new RandomPlans(new SplittableRandom(SEED + cap), List.copyOf(SIZES.keySet()), true);
+        EngineSettings settings = TestCluster.settings(pageBytes)
+                .with(numbering)
+                .withTaskRows(taskRows)
+                .with(fanOut == 0 ? Branching.FLAT : new Branching(1, fanOut));
+        try (TestCluster cluster = new TestCluster(folder, settings, projections)) {
+            Reference reference = load(cluster, random, cap, fanOut == 0 ? 2 : 5);
+            Cut cut = cluster.cut();
+            Random faults = new Random(SEED);
+            cluster.network.loseReplies((_, _) -> faults.nextInt(100) < lostPercent);
+            for (int i = 0; i < PLANS; i++) {
+                if (i == PLANS / 2) {
+                    cluster.load("middle", random.rows(SIZES.get("middle") / 2));
+                }
+                Plan plan = i % 2 == 0 ? random.aroundShrunkJoins(1 + i % 3) : random.whole(1 + i / 2 % 4);
+                Engine engine = cluster.engine(random.any(TestCluster.NODES));
+                check(engine, cluster.query(plan, cut), reference, "-Dseed=" + SEED + ", plan " + i);
+            }
+            assertThat(cluster.count("cutline.keys.translated") > PLANS).isEqualTo(numbering != KeyNumbering.OFF);
+            cluster.awaitIdle();
+        }
+    }
+
+    /** Where numbers are forced, so are concise tables. The dimensions have NULL and repeated keys. */
+    @ParameterizedTest(
+            name = "numbers {0}, projections {1}, cap {2}, pages of {3} bytes, {4}% of replies lost, fan-out {5}")
+    @CsvSource({
+        "ON, ON, 65000, 8000000, 0, 0",
+        "ON, OFF, 8, 3000, 5, 2",
+        "RANDOM, RANDOM, 8, 6000, 5, 2",
+        "OFF, ON, 8, 6000, 0, 0"
+    })
+    void starJoinsGiveTheRowsOfTheReference(
+            KeyNumbering numbering, ProjectionMode projections, int cap, long pageBytes, int lostPercent, int fanOut)
+            throws IOException {
+        RandomPlans random = new RandomPlans(new SplittableRandom(SEED + cap), List.copyOf(SIZES.keySet()));
+        EngineSettings settings = TestCluster.settings(pageBytes)
+                .with(numbering)
+                .withTaskRows(fanOut == 0 ? 1000 : 2)
+                .with(fanOut == 0 ? Branching.FLAT : new Branching(1, fanOut));
+        try (TestCluster cluster = new TestCluster(folder, settings, projections)) {
+            Reference reference = load(cluster, random, cap, fanOut == 0 ? 2 : 5);
+            Cut cut = cluster.cut();
+            Random faults = new Random(SEED);
+            cluster.network.loseReplies((_, _) -> faults.nextInt(100) < lostPercent);
+            List<String> analyses = new ArrayList<>();
+            for (int i = 0; i < PLANS / 4; i++) {
+                if (i == PLANS / 8) {
+                    cluster.load("middle", random.rows(SIZES.get("middle") / 2));
+                }
+                Engine engine = cluster.engine(random.any(TestCluster.NODES));
+                String name = "-Dseed=" + SEED + ", plan " + i;
+                analyses.add(check(engine, cluster.query(random.star(), cut), reference, name));
+            }
+            assertThat(analyses.stream()
+                            .anyMatch(text -> text.contains("concise") && text.contains("On workers: inner join")))
+                    .isEqualTo(numbering != KeyNumbering.OFF);
+            assertThat(analyses.stream().anyMatch(text -> text.contains("Task 2 of 2 of big")))
+                    .isEqualTo(fanOut > 0);
+            cluster.awaitIdle();
+        }
+    }
+
+    /** As in a rolling upgrade. The plans have concise tables and sets of places, which the first level lacks. */
+    @ParameterizedTest(name = "shares of {0} rows")
+    @CsvSource({"1000", "2"})
+    void olderWorkersAreSentOnlyWhatTheyCanRead(long taskRows) throws IOException {
+        RandomPlans random = new RandomPlans(new SplittableRandom(SEED), List.copyOf(SIZES.keySet()), true);
+        EngineSettings settings = TestCluster.settings(6000)
+                .with(KeyNumbering.ON)
+                .withTaskRows(taskRows)
+                .with(new Branching(1, 2));
+        try (TestCluster cluster = new TestCluster(folder, settings)) {
+            Reference reference = load(cluster, random, 65, 5);
+            Cut cut = cluster.cut();
+            cluster.level = 0;
+            AtomicInteger unreadable = new AtomicInteger();
+            cluster.network.watchRequests((_, request) -> {
+                boolean readable = switch (request) {
+                    case ScanRequest scan ->
+                        scan.fragment().stream()
+                                .allMatch(
+                                        packed -> WireLevel.canRead(0, Fragment.class, packed.unpack(Fragment.class)));
+                    case JoinTask task -> WireLevel.canRead(0, JoinTask.class, task);
+                    default -> true;
+                };
+                unreadable.addAndGet(readable ? 0 : 1);
+            });
+            for (int i = 0; i < PLANS / 5; i++) {
+                Plan plan = i % 2 == 0 ? random.star() : random.aroundShrunkJoins(1 + i % 3);
+                check(
+                        cluster.engine(random.any(TestCluster.NODES)),
+                        cluster.query(plan, cut),
+                        reference,
+                        "-Dseed=" + SEED + ", plan " + i);
+            }
+            assertThat(unreadable).hasValue(0);
+        }
+    }
+
     /** Indices this small seldom repay a top-N pushdown, unless keys must travel as filters. */
     @Test
     void theFirstRowsOfJoinsAreTheSameWithTopNPushdown() throws IOException {
@@ -157,18 +284,20 @@ public class RandomPlansTest {
         return new Reference(data);
     }
 
-    private static void check(Engine engine, Engine.Query query, Reference reference, String name) {
+    /** Gives the analysis of the run. */
+    private static String check(Engine engine, Engine.Query query, Reference reference, String name) {
         List<List<Object>> expected;
         try {
             expected = reference.run(query.plan());
         } catch (Reference.TooLarge _) {
-            return;
+            return "";
         }
         try (Execution execution = engine.start(query)) {
             List<List<Object>> actual = TestCluster.rows(execution);
             assertThat(comparable(actual, query.plan()))
                     .as("%s%n%s", name, String.join("\n", execution.analysis()))
                     .isEqualTo(comparable(expected, query.plan()));
+            return String.join("\n", execution.analysis());
         } catch (CutlineException e) {
             throw new AssertionError(name + ": " + query.plan(), e);
         }

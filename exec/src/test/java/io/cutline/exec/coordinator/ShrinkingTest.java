@@ -111,7 +111,7 @@ class ShrinkingTest {
         List<Plan.Join.Key> keys = List.of(new Plan.Join.Key(1, 1, false), new Plan.Join.Key(3, 1, false));
 
         assertThat(run(new Plan.Join(Kind.INNER, pairs, scan("suppliers", SUPPLIERS), keys, residual)))
-                .containsPattern("on parts.supplier = parts.supplier and .*suppliers.number");
+                .containsPattern("on parts.supplier = parts.supplier and .*(suppliers|parts).number");
     }
 
     @Test
@@ -120,6 +120,24 @@ class ShrinkingTest {
                 Kind.INNER, ALL_ORDERS, scan("orders", ORDERS - 1), List.of(new Plan.Join.Key(1, 1, false)), Expr.TRUE);
         Expr five = new Expr.Literal(Type.BIGINT, 5L);
         assertFewRowsTravel(count(new Plan.Sort(joined, List.of(), NONE, five)), count(scan("orders", 5)));
+    }
+
+    @Test
+    void theRangesOfAJoinFilterTheScan() {
+        Expr number = new Expr.Ref(3, Type.INTEGER);
+        Expr start = Exprs.call(
+                Op.MULTIPLY, Type.INTEGER, new Expr.Ref(1, Type.INTEGER), new Expr.Literal(Type.INTEGER, 50L));
+        Expr end = Exprs.call(Op.ADD, Type.INTEGER, start, new Expr.Literal(Type.INTEGER, 3L));
+        Expr within = Exprs.and(List.of(Exprs.compare(Op.GE, number, start), Exprs.compare(Op.LT, number, end)));
+        assertFewRowsTravel(new Plan.Join(Kind.LEFT, scan("suppliers", 12), ALL_ORDERS, List.of(), within));
+    }
+
+    @Test
+    void oneRowOfAJoinShowsThatItHasAny() {
+        Plan joined = new Plan.Join(
+                Kind.INNER, ALL_ORDERS, scan("orders", ORDERS - 1), List.of(new Plan.Join.Key(1, 1, false)), Expr.TRUE);
+        assertFewRowsTravel(
+                new Plan.Join(Kind.SEMI, scan("suppliers", 2), joined, List.of(), Expr.TRUE), scan("suppliers", 2));
     }
 
     private static void assertFewRowsTravel(Plan plan) {

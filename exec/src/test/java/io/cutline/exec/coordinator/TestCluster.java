@@ -17,6 +17,7 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.settings.NodeSettings;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -56,6 +57,7 @@ public class TestCluster implements AutoCloseable {
     private record Node(LuceneShardStore store, QueryEngine engine, QueryEngine.Host host, MeterRegistry meters) {}
 
     public final TestNetwork network = new TestNetwork();
+    volatile int level = WireLevel.CURRENT;
     private final Path folder;
     private final ThreadScheduler scheduler = new ThreadScheduler("test");
     private final Map<String, Node> nodes = new TreeMap<>();
@@ -73,7 +75,7 @@ public class TestCluster implements AutoCloseable {
         Catalog catalog = new Catalog() {
             @Override
             public ClusterState state() {
-                return new ClusterState(1, members, indices);
+                return new ClusterState(1, members, indices).withLevel(level);
             }
 
             @Override
@@ -235,6 +237,14 @@ public class TestCluster implements AutoCloseable {
     public double gauge(String name) {
         return nodes.values().stream()
                 .mapToDouble(node -> node.meters().get(name).gauge().value())
+                .sum();
+    }
+
+    /** A counter's sum over the nodes. */
+    public long count(String name) {
+        return nodes.values().stream()
+                .mapToLong(
+                        node -> (long) node.meters().get(name).functionCounter().count())
                 .sum();
     }
 

@@ -51,6 +51,26 @@ class ExchangeTest {
     }
 
     @Test
+    void aWorkerThatLacksItsProjectionServesOnlyWhatNoOtherCan() {
+        Seeds.run(20, seed -> {
+            SimulatedScans scans = new SimulatedScans(seed);
+            String cold = warmUp(scans);
+            scans.servedWithoutProjection.put(cold, 0);
+            scans.load(100, BETWEEN_SCANS);
+            exact(scans, seed);
+            assertThat(scans.servedWithoutProjection.get(cold)).isZero();
+
+            SimulatedScans.WORKERS.forEach(node -> scans.servedWithoutProjection.put(node, 0));
+            scans.load(100, BETWEEN_SCANS);
+            assertThat(exact(scans, seed)).allMatch(result -> result.took().toMillis() < 50);
+
+            scans.node(cold).crash();
+            scans.load(100, BETWEEN_SCANS);
+            exact(scans, seed);
+        });
+    }
+
+    @Test
     void aRewindThatIsOffByOneIsCaught() {
         SimulatedScans scans = new SimulatedScans(0);
         scans.rewindsTooFar = true;
@@ -192,6 +212,24 @@ class ExchangeTest {
                 .allMatch(result ->
                         result.traffic().hedges() == 0 && result.took().toMillis() < 15)
                 .anyMatch(result -> result.traffic().slowest().node().equals(victim));
+    }
+
+    @Test
+    void aSmallNodeThatWasDownGetsItsShareBackOverTwoMinutes() {
+        SimulatedScans scans = new SimulatedScans(10);
+        scans.beSmall();
+        String victim = warmUp(scans);
+        scans.list(victim, false);
+        scans.list(victim, true);
+        List<Integer> requests = new ArrayList<>();
+        for (int halfMinute = 0; halfMinute < 5; halfMinute++) {
+            scans.requestsByNode.clear();
+            scans.load(300, Duration.ofMillis(100));
+            exact(scans, halfMinute);
+            requests.add(scans.requestsByNode.getOrDefault(victim, 0));
+        }
+        assertThat(requests.subList(1, 4)).isSorted();
+        assertThat(requests.get(1)).isPositive().isLessThan(requests.getLast() / 2);
     }
 
     @Test

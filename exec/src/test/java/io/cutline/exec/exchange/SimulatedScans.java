@@ -8,6 +8,8 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.QueueDelay;
@@ -17,15 +19,21 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.settings.NodeSettings;
 import io.cutline.core.wire.Codec;
+import io.cutline.exec.admission.Admission;
+import io.cutline.exec.keys.Translator;
+import io.cutline.exec.task.KeyLists;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.Traffic;
 import io.cutline.exec.task.WorkerCalls;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.shard.column.ColumnCache;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
@@ -77,7 +85,16 @@ final class SimulatedScans {
     final Map<String, Integer> requestsByNode = new TreeMap<>();
     final Map<String, ScanReply.Reason> refusing = new HashMap<>();
     final Set<String> overloaded = new HashSet<>();
+<<<<<<< HEAD
     /** How many more requests a worker takes {@link #coldness} longer over, as one does that has just started. */
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    /** How many more requests a worker takes 80 ms longer over, as one does that has just started. */
+=======
+    /** Workers that lack a projection. They decline what they may, and count the rest. */
+    final Map<String, Integer> servedWithoutProjection = new HashMap<>();
+
+    /** How many more requests a worker takes 80 ms longer over, as one does that has just started. */
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     final Map<String, Integer> coldRequests = new HashMap<>();
 
     Duration coldness = Duration.ofMillis(80);
@@ -92,6 +109,12 @@ final class SimulatedScans {
     Optional<Duration> longestQueue = Optional.empty();
 
     Duration serviceTime = Duration.ofMillis(2);
+    /** Workers whose scans keep their one core from everything else for this long, with no queue that they know of. */
+    final Map<String, Duration> computing = new HashMap<>();
+
+    /** The coordinators that have a door. Scans that it refuses end as overloaded. */
+    final Map<String, Admission> doors = new HashMap<>();
+
     private final Map<String, Long> freeFromNanos = new HashMap<>();
     private IndexInfo index;
     private ClusterState known;
@@ -101,6 +124,7 @@ final class SimulatedScans {
     private final Map<String, ExchangeManager.LocalWorker> localWorkers = new HashMap<>();
     private final long relayPageBytes;
     private int started;
+    private Optional<SimulatedKeys> keys = Optional.empty();
 
     SimulatedScans(long seed) {
         this(seed, Branching.FLAT);
@@ -126,6 +150,23 @@ final class SimulatedScans {
         startExchanges(sim.start("coordinator"));
     }
 
+    /** Its rows have keys, which travel as numbers. */
+    static SimulatedScans withKeys(long seed, Branching branching, boolean drops) {
+        SimulatedScans scans = new SimulatedScans(seed, branching);
+        scans.keys = Optional.of(new SimulatedKeys(scans.sim.random(), drops));
+        for (String worker : WORKERS) {
+            scans.node(worker).crash();
+            scans.startWorker(worker);
+        }
+        scans.node("coordinator").crash();
+        scans.startExchanges(scans.sim.start("coordinator"));
+        return scans;
+    }
+
+    SimulatedKeys keys() {
+        return keys.orElseThrow();
+    }
+
     /** From now on workers hold these groups, and refuse the shards of any other. */
     void place(List<GroupInfo> groups) {
         int shards = groups.stream().mapToInt(GroupInfo::shardCount).sum();
@@ -140,14 +181,49 @@ final class SimulatedScans {
                 .toList();
     }
 
+    /** Lists so many small nodes that all use their timings. */
+    void beSmall() {
+        Map<String, NodeInfo> small = new HashMap<>();
+        for (int i = 0; i < 20; i++) {
+            small.put(
+                    "small" + i,
+                    new NodeInfo("small" + i, "", "", "", "", true, false, new NodeTraits(1, true, false)));
+        }
+        known = known.withNodes(small);
+        dispatchers.values().forEach(exchanges -> exchanges.health.see(known));
+    }
+
+    /** Has the metadata list a worker as up or down. */
+    void list(String worker, boolean up) {
+        Map<String, NodeInfo> nodes = new HashMap<>(known.nodes());
+        nodes.put(worker, new NodeInfo(worker, "", "", "", "", up, false));
+        known = known.withNodes(nodes);
+        dispatchers.values().forEach(exchanges -> exchanges.health.see(known));
+    }
+
     long heldByRelays() {
         return relayMemory.values().stream().mapToLong(Memory::used).sum();
     }
 
     private ExchangeManager startExchanges(SimNode node) {
-        var exchanges = new ExchangeManager(new PeerHealth(node, node), node, catalog, branching, (_, _) -> {});
+        Translator translator = keys.map(known -> known.start(node)).orElseGet(() -> translator(node));
+        var health = new PeerHealth(node, node);
+        health.see(catalog.state());
+        var exchanges = new ExchangeManager(
+                health,
+                node,
+                catalog,
+                branching,
+                translator,
+                (worker, delay) ->
+                        Optional.ofNullable(doors.get(node.self())).ifPresent(door -> door.heard(worker, delay)));
         dispatchers.put(node.self(), exchanges);
         return exchanges;
+    }
+
+    static Translator translator(SimNode node) {
+        return new Translator(
+                node, node, new ColumnCache(MemoryPool.of(NodeSettings.inForce())), node, Optional.empty());
     }
 
     static List<String> members(int group) {
@@ -163,7 +239,7 @@ final class SimulatedScans {
     void startWorker(String name) {
         SimNode node = sim.start(name);
         Set<UUID> kept = new HashSet<>();
-        Transport.Handler<ScanRequest, ScanReply> handler = (_, request) -> {
+        Transport.Handler<ScanRequest, ScanReply> scanner = (_, request) -> {
             requestsByNode.merge(name, 1, Integer::sum);
             CompletableFuture<ScanReply> reply = new CompletableFuture<>();
             if (requestsToLose > 0) {
@@ -177,6 +253,7 @@ final class SimulatedScans {
             if (overloaded.contains(name) || wait.compareTo(longestQueue.orElse(wait)) > 0) {
                 return CompletableFuture.failedFuture(ErrorCode.OVERLOADED.error("its queue is full"));
             }
+            node.compute(computing.getOrDefault(name, Duration.ZERO));
             if (longestQueue.isPresent()) {
                 freeFromNanos.put(name, sim.nowNanos() + wait.plus(serviceTime).toNanos());
             }
@@ -185,6 +262,14 @@ final class SimulatedScans {
                     () -> reply.complete(forgotten ? new ScanReply.Forgotten() : page(name, request, wait)));
             return reply;
         };
+        Transport.Handler<ScanRequest, ScanReply> handler = keys.isEmpty()
+                ? scanner
+                : (from, request) -> keys().receive(request, from, dispatchers.get(name).translator)
+                        .thenCompose(read -> read
+                                ? scanner.handle(from, request)
+                                : CompletableFuture.completedFuture(new ScanReply.Untranslated()))
+                        .thenApply(reply ->
+                                reply instanceof ScanReply.Page page ? keys().withKeys(name, request, page) : reply);
         node.serve(WorkerCalls.SCAN, handler);
         node.serve(WorkerCalls.BULK_SCAN, handler);
         node.serve(WorkerCalls.RELEASE, (_, _) -> CompletableFuture.completedFuture(Rpc.Empty.INSTANCE));
@@ -216,6 +301,12 @@ final class SimulatedScans {
                 remaining.add(cursor);
                 continue;
             }
+            if (servedWithoutProjection.containsKey(node) && request.mayDecline()) {
+                refusals.add(new ScanReply.Refusal(cursor.shard(), ScanReply.Reason.COLD));
+                remaining.add(cursor);
+                continue;
+            }
+            servedWithoutProjection.computeIfPresent(node, (_, shards) -> shards + 1);
             if (refusing.containsKey(node) || fickleTwice()) {
                 refusals.add(
                         new ScanReply.Refusal(cursor.shard(), refusing.getOrDefault(node, ScanReply.Reason.BEHIND)));
@@ -240,6 +331,7 @@ final class SimulatedScans {
         Packed packed = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(List.of(batch)));
         return new ScanReply.Page(
                 packed,
+                false,
                 remaining,
                 refusals,
                 false,
@@ -256,7 +348,7 @@ final class SimulatedScans {
         for (int i = 0; i < count; i++) {
             started++;
             SimNode coordinator = node(coordinators.get());
-            coordinator.execute(() -> scan(coordinator));
+            coordinator.execute(() -> admitAndScan(coordinator));
             sim.run(interval);
         }
     }
@@ -280,13 +372,41 @@ final class SimulatedScans {
         return ended;
     }
 
-    private void scan(SimNode coordinator) {
+    private void admitAndScan(SimNode coordinator) {
+        long startNanos = sim.nowNanos();
+        Admission door = doors.get(coordinator.self());
+        if (door == null) {
+            scan(coordinator, startNanos, () -> {});
+            return;
+        }
+        CompletableFuture.completedFuture(door)
+                .thenApply(_ -> door.enter(0, Duration.ofSeconds(2)))
+                .thenCompose(ticket -> ticket.admitted().thenRun(() -> scan(coordinator, startNanos, ticket::close)))
+                .exceptionally(refusal -> {
+                    Duration took = Duration.ofNanos(sim.nowNanos() - startNanos);
+                    results.add(new Result(
+                            List.of(), Optional.of(CutlineException.of(refusal)), took, sim.nowNanos(), Traffic.NONE));
+                    return null;
+                });
+    }
+
+    private void scan(SimNode coordinator, long startNanos, Runnable ended) {
         List<ShardCursor> cursors = IntStream.range(0, index.settings().shards())
                 .mapToObj(shard -> ShardCursor.start(shard, ROWS_PER_BATCH - 1))
                 .toList();
         Packed fragment = Packed.of(Codec.of(String.class), "fragment");
         UUID id = new UUID(sim.random().nextLong(), sim.random().nextLong());
-        var job = new ExchangeManager.Job(id, index, cursors, fragment, 0, List.of());
+        var job = new ExchangeManager.Job(
+                id,
+                index,
+                cursors,
+                fragment,
+                keys.map(known -> known.listFor(id)).orElse(KeyLists.NONE),
+                keys.map(_ -> SimulatedKeys.WANTED),
+                false,
+                0,
+                List.of(),
+                Optional.empty());
         ExchangeManager.LocalWorker local = localWorkers.getOrDefault(coordinator.self(), _ -> {
             throw new AssertionError("the coordinator holds no shard");
         });
@@ -294,18 +414,22 @@ final class SimulatedScans {
                 coordinator,
                 dispatchers.get(coordinator.self()).open(job, local, memory),
                 new ArrayList<>(),
-                sim.nowNanos());
+                startNanos,
+                ended);
     }
 
-    private void read(SimNode coordinator, Exchange<Packed> exchange, List<Long> rows, long startNanos) {
+    private void read(
+            SimNode coordinator, Exchange<Packed> exchange, List<Long> rows, long startNanos, Runnable ended) {
         exchange.next().whenComplete((page, failure) -> {
             if (failure == null && page.isPresent()) {
                 for (Batch batch : page.get().unpack(ScanReply.Rows.class).batches()) {
                     Arrays.stream(((LongVector) batch.column(0)).values()).forEach(rows::add);
+                    keys.ifPresent(known -> known.read(batch));
                 }
                 // A reader that is slow lets pages pile up, and holds back new requests.
                 coordinator.schedule(
-                        Duration.ofMillis(fickle() ? 30 : 0), () -> read(coordinator, exchange, rows, startNanos));
+                        Duration.ofMillis(fickle() ? 30 : 0),
+                        () -> read(coordinator, exchange, rows, startNanos, ended));
             } else {
                 exchange.close();
                 results.add(new Result(
@@ -314,6 +438,7 @@ final class SimulatedScans {
                         Duration.ofNanos(sim.nowNanos() - startNanos),
                         sim.nowNanos(),
                         exchange.traffic()));
+                ended.run();
             }
         });
     }

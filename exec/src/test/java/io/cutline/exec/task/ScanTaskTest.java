@@ -22,13 +22,13 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
+import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,15 +52,31 @@ class ScanTaskTest {
     @TempDir
     Path folder;
 
-    /** The next page starts at the batch that overflowed and reads all the later ones, so rows of those would come twice. */
+    /** The next page starts in the batch that overflowed and reads all the later ones, so rows of those would come twice. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void aPageEndsBeforeABatchThatOverflowsThoughLaterOnesAreDone(int large) throws IOException {
-        ScanReply.Page page = scan(new LateBatch(large, PAGE_BYTES));
+    void aPageEndsInABatchThatOverflowsThoughLaterOnesAreDone(int large) throws IOException {
+        ScanReply.Page page = scan(new LateBatch(large, PAGE_BYTES, Scanner.Sharing.NODE), false);
 
-        assertThat(keysIn(page)).isEqualTo(LongStream.range(0, large).boxed().toList());
-        assertThat(page.remaining()).containsExactly(new ShardCursor(0, -1, large, -1));
+        LongStream inOrder = LongStream.generate(() -> large).limit(PAGE_BYTES / 2);
+        assertThat(keysIn(page))
+                .isEqualTo(LongStream.concat(LongStream.range(0, large), inOrder)
+                        .boxed()
+                        .toList());
+        assertThat(page.remaining()).containsExactly(new ShardCursor(0, -1, large, PAGE_BYTES / 2 - 1));
         assertThat(page.overflowed()).isTrue();
+    }
+
+    @Test
+    void aWorkerThatLacksItsProjectionDeclinesOnlyIfItMay() throws IOException {
+        ScanReply.Page declined = scan(new LateBatch(-1, 0, Scanner.Sharing.NONE_YET), true);
+        assertThat(keysIn(declined)).isEmpty();
+        assertThat(declined.remaining()).isEqualTo(START);
+        assertThat(declined.refusals()).containsExactly(new ScanReply.Refusal(0, ScanReply.Reason.COLD));
+
+        ScanReply.Page served = scan(new LateBatch(-1, 0, Scanner.Sharing.NONE_YET), false);
+        assertThat(keysIn(served)).isNotEmpty();
+        assertThat(served.refusals()).isEmpty();
     }
 
     private static List<Object> keysIn(ScanReply.Page page) {
@@ -68,14 +85,26 @@ class ScanTaskTest {
                 .toList();
     }
 
-    private ScanReply.Page scan(ShardStore scanners) throws IOException {
+    private ScanReply.Page scan(ShardStore scanners, boolean mayDecline) throws IOException {
         CpuScheduler cpu = new CpuScheduler(2 * BATCHES);
-        var request = new ScanRequest(UUID.randomUUID(), Optional.empty(), START, false, 60_000, 1, Priority.NORMAL);
+        var request = new ScanRequest(
+                UUID.randomUUID(),
+                Optional.empty(),
+                List.of(),
+                Optional.empty(),
+                START,
+                false,
+                60_000,
+                1,
+                Priority.NORMAL,
+                mayDecline,
+                Optional.empty());
         try (ShardStore store = new LuceneShardStore(System::nanoTime);
                 Shard shard = store.open(folder, new ShardStore.Settings(TARGET.index(), 0, 0, 1), _ -> {});
                 Readers readers = Readers.open((_, _, _) -> Optional.of(shard), TARGET, START);
                 Memory memory = Memory.ofNode(1L << 30)) {
-            var fragment = new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment()), memory, scanners);
+            var fragment =
+                    new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment()), KeyLists.NONE, memory, scanners);
             return CompletableFuture.supplyAsync(
                             () -> new ScanTask(request, fragment, cpu, PAGE_BYTES, () -> false)
                                     .run(readers, Stopwatch.since(System.nanoTime()), true)
@@ -85,24 +114,31 @@ class ScanTaskTest {
         }
     }
 
-    /** Without a step such as its LIMIT, which is never reached, the shards would be read in order. */
+    /** Without a step such as its LIMIT, which is never reached, shards with no projection would be read in order. */
     private static Fragment fragment() {
         List<Expr> args = new ArrayList<>(List.of(new Expr.Ref(0, Type.BIGINT)));
         LongStream.range(0, BATCHES).forEach(key -> args.add(new Expr.Literal(Type.BIGINT, key)));
         var spec = new ScanSpec(List.of(KEY), new Expr.Call(Op.IN, Type.BOOLEAN, args), List.of(), List.of(0));
         List<Step> steps = List.of(new Step.Limit(0, Integer.MAX_VALUE));
-        return new Fragment(Fragment.Goal.ROWS, TARGET, spec, List.of(), Map.of(), steps);
+        return new Fragment(Fragment.Goal.ROWS, TARGET, spec, steps);
     }
 
     /** Every key has one row, but for one, which has {@code lateRows} and gives them only once the last batch has given its own. */
     private static final class LateBatch implements ShardStore {
         private final long lateKey;
         private final int lateRows;
+        private final Scanner.Sharing sharing;
         private final CompletableFuture<Void> lastIsDone = new CompletableFuture<>();
 
-        LateBatch(long lateKey, int lateRows) {
+        LateBatch(long lateKey, int lateRows, Scanner.Sharing sharing) {
+            this.sharing = sharing;
             this.lateKey = lateKey;
             this.lateRows = lateRows;
+        }
+
+        @Override
+        public Dictionaries dictionaries() {
+            throw new UnsupportedOperationException();
         }
 
         @Override
@@ -125,12 +161,16 @@ class ScanTaskTest {
 
                 @Override
                 public Sharing sharing(List<ShardReader> readers, Optional<SortKey> first) {
-                    return Sharing.NODE;
+                    return sharing;
                 }
 
                 @Override
                 public long scan(ShardReader reader, long afterSeqNo, Pages sink) {
-                    throw new UnsupportedOperationException();
+                    long[] half = new long[lateRows / 2];
+                    Arrays.fill(half, key);
+                    var rows = new Batch(half.length, List.of(new LongVector(Type.BIGINT, half, null)));
+                    assertThat(sink.accept(rows, half.length - 1)).isFalse();
+                    return half.length;
                 }
 
                 @Override

@@ -1,6 +1,7 @@
 package io.cutline.harness.bench;
 
 import io.cutline.harness.history.Answer;
+import io.cutline.harness.history.Totals;
 import io.cutline.harness.load.IdleCursors;
 import io.cutline.harness.load.Loader;
 import io.cutline.harness.local.Processes;
@@ -33,7 +34,16 @@ import picocli.CommandLine.Spec;
 /** Loads a profile, runs the workload on it, checks the answers and reports. */
 @Command(
         name = "bench",
-        subcommands = {MergeCommand.class, RidesCommand.class},
+        subcommands = {
+            FillCommand.class,
+            AloneCommand.class,
+            PartsCommand.class,
+            MergeCommand.class,
+            DashboardsCommand.OfRides.class,
+            DashboardsCommand.OfHelpdesk.class,
+            BankCommand.class,
+            CompareCommand.class
+        },
         description = "Runs the Harborline workload and checks its answers. See docs/benchmark.md.")
 public final class BenchCommand implements Callable<Integer> {
     private static final int NO_RATE_PASSED = 3;
@@ -42,8 +52,14 @@ public final class BenchCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
-    @Option(names = "--profile", paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
+    @Option(names = "--profile", paramLabel = "NAME", description = "small, standard, large, explosion, slice or full.")
     Profile profile = Profile.STANDARD;
+
+    @Option(
+            names = "--order-shards",
+            paramLabel = "N",
+            description = "How many of its shards of orders full has (default: all 480).")
+    Optional<Integer> orderShards;
 
     @Option(
             names = "--seed",
@@ -63,11 +79,20 @@ public final class BenchCommand implements Callable<Integer> {
             description = "The number_of_groups of some indices, as in orders=20,suppliers=1 (default: auto).")
     Map<String, Integer> groups = new LinkedHashMap<>();
 
+<<<<<<< HEAD
     /**
      * This and the next let several runs share one load, which took 137 to 233 s for {@code large}. They are off so
      * that one command does a whole run, on data that no earlier run has changed. Use them for a series of runs on a
      * large profile. See journal/real-size.md.
      */
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    @Option(
+            names = "--create-only",
+            description = "Stops before the load, which is left to 'bench fill' beside each node.")
+    boolean createOnly;
+
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     @Option(names = "--load-only", description = "Stops after the load.")
     boolean loadOnly;
 
@@ -88,11 +113,27 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Searches, from --join-rate, for the highest rate with this p99.")
     Optional<Double> p99Limit;
 
+    @Option(names = "--find-runs", paramLabel = "N", description = "The most rates that the search tries.")
+    int mostRuns = 12;
+
+    @Option(
+            names = "--find-among",
+            split = ",",
+            paramLabel = "N",
+            showDefaultValue = Visibility.NEVER,
+            description = "The search tries these rising rates in turn, and no others.")
+    List<Double> ladder = new ArrayList<>();
+
     @Option(
             names = "--generator-cores",
             paramLabel = "LIST",
             description = "Pins this process with taskset, as in 24-31.")
     Optional<String> generatorCores;
+
+    @Option(
+            names = "--check-writes",
+            description = "After the run, holds sums over each whole index against all the acknowledged writes.")
+    boolean checkWrites;
 
     @Mixin
     TrafficOptions traffic;
@@ -112,15 +153,21 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         validate();
+        orderShards.ifPresent(shards -> profile = Profile.full(shards));
         try (Target target = cluster.open(profile, fault.cutsLinks());
                 var router = new Router(target.nodes())) {
             generatorCores.ifPresent(Processes::pinSelf);
             var records = new Records(recordsFolder.orElseGet(target::recordsFolder));
             double loadSeconds = skipLoad ? Double.NaN : load(router, records);
-            if (loadOnly) {
+            if (createOnly || loadOnly) {
                 return 0;
             }
+            boolean checksLater = reporting.checksLater(records.dataset().profile());
+            require(!checkWrites || !checksLater, "--check-writes needs the check in DuckDB");
             Outcome outcome = measure(target, router, records, loadSeconds);
+            if (checksLater) {
+                records.keep(outcome.answers());
+            }
             if (outcome.run().isEmpty()) {
                 System.out.println("No rate that was tried met the limit.");
                 return NO_RATE_PASSED;
@@ -129,11 +176,20 @@ public final class BenchCommand implements Callable<Integer> {
                 records.save(traffic.share.index(), outcome.run().get());
                 return 0;
             }
-            return reporting.conclude(outcome.run().get(), outcome.answers(), records);
+            Totals totals = checkWrites
+                    ? Totals.read(
+                            router.node(router.choose(0)),
+                            records.dataset().profile().tables())
+                    : Totals.NONE;
+            return reporting.conclude(outcome.run().get(), outcome.answers(), totals, records);
         }
     }
 
     private void validate() {
+        require(
+                orderShards.stream()
+                        .allMatch(shards -> profile.isFull() && shards > 0 && shards <= profile.orderShards()),
+                "--order-shards is for the profile full, and from 1 to 480");
         require(
                 traffic.seconds > 0 && traffic.warmUpSeconds >= 0,
                 "--duration must be positive, and --warmup not negative");
@@ -144,6 +200,11 @@ public final class BenchCommand implements Callable<Integer> {
                 profile.tables().stream().map(Table::index).toList().containsAll(groups.keySet()),
                 "--groups names an index that the profile lacks");
         require(groups.isEmpty() || !skipLoad, "--groups applies to the load, so it cannot go with --skip-load");
+        require(!checkWrites || traffic.share.of() == 1, "--check-writes cannot go with --generator");
+        require(
+                traffic.rampSeconds >= 0 && traffic.rampSeconds <= traffic.warmUpSeconds,
+                "--ramp must lie within --warmup");
+        require(ladder.isEmpty() || p99Limit.isPresent(), "--find-among needs --find-rate");
         require(traffic.connections > 0, "--connections must be positive");
         require(traffic.writeRate >= 0 && traffic.joinRate(profile) >= 0, "a rate cannot be negative");
         require(fault.kinds.isEmpty() || cluster.startsCluster(), "--fault needs a cluster that bench starts itself");
@@ -167,23 +228,43 @@ public final class BenchCommand implements Callable<Integer> {
                 profile, seed, router.nodes().size());
         var data = new Dataset(profile, seed);
         long start = System.nanoTime();
-        new Loader(router, data, Loader.USUAL_TERM_CAP, groups).load(replicas, _ -> {});
+        var loader = new Loader(router, data, Loader.USUAL_TERM_CAP, groups);
+        loader.createIndices(replicas);
+        System.out.printf("The indices are green after %.1f s%n", (System.nanoTime() - start) / 1e9);
+        if (createOnly) {
+            records.noteLoad(data);
+            records.noteLeaders(loader.leaders());
+            return Double.NaN;
+        }
+        loader.fill(_ -> {});
         double seconds = (System.nanoTime() - start) / 1e9;
         records.noteLoad(data);
         System.out.printf("Loaded %,d documents in %.1f s%n", profile.documents(), seconds);
+        loader.awaitSettled();
+        System.out.printf(
+                "The groups have settled after %.1f s: %s%n",
+                (System.nanoTime() - start) / 1e9, loader.currentGroups());
         return seconds;
     }
 
     private Outcome measure(Target target, Router router, Records records, double loadSeconds) throws IOException {
         Dataset data = records.dataset();
         double joinRate = traffic.joinRate(data.profile());
+        long startNanos = System.nanoTime();
         router.node(0).rest().awaitGreen(GREEN_PATIENCE);
+        long greenNanos = System.nanoTime();
         if (joinRate > 0) {
             new Loader(router, data).awaitCut();
         }
+        long cutNanos = System.nanoTime();
         List<Answer> answers = new ArrayList<>();
         try (var _ = new IdleCursors(router.nodes(), traffic.idleCursors);
                 var generator = new Generator(target, router, records, traffic, fault, seed)) {
+            System.out.printf(
+                    "Ready: %.1f s until green, %.1f s for a cut, %.1f s to connect%n",
+                    (greenNanos - startNanos) / 1e9,
+                    (cutNanos - greenNanos) / 1e9,
+                    (System.nanoTime() - cutNanos) / 1e9);
             DoubleFunction<Recording> runAt = rate -> {
                 System.out.printf(
                         "Offering %.1f joins/s and %.0f writes/s: %d s of warm-up, then %d s timed%n",
@@ -201,11 +282,11 @@ public final class BenchCommand implements Callable<Integer> {
                 answers.addAll(run.answers());
                 return run;
             };
-            return new Outcome(
-                    p99Limit.isEmpty()
-                            ? Optional.of(runAt.apply(joinRate))
-                            : new RateSearch(p99Limit.get(), runAt).from(joinRate),
-                    answers);
+            if (p99Limit.isEmpty()) {
+                return new Outcome(Optional.of(runAt.apply(joinRate)), answers);
+            }
+            var search = new RateSearch(p99Limit.get(), mostRuns, runAt);
+            return new Outcome(ladder.isEmpty() ? search.from(joinRate) : search.among(ladder), answers);
         }
     }
 }

@@ -54,8 +54,8 @@ final class Generator implements AutoCloseable {
 
     /** Offers this generator's share of the set-up's rates, through a warm-up and the timed part. */
     Recording run(Setup setup) {
-        traffic.startAt.ifPresent(Generator::waitUntil);
-        var schedule = new Schedule(Duration.ofSeconds(traffic.warmUpSeconds), Duration.ofSeconds(setup.seconds()));
+        var schedule = new Schedule(
+                awaitWarmUp(), Duration.ofSeconds(traffic.rampSeconds), Duration.ofSeconds(setup.seconds()));
         Queue<Sample.Join> joins = new ConcurrentLinkedQueue<>();
         Queue<Sample.Bulk> bulks = new ConcurrentLinkedQueue<>();
         Queue<Answer> answers = new ConcurrentLinkedQueue<>();
@@ -63,6 +63,7 @@ final class Generator implements AutoCloseable {
         List<Outage> outages = new ArrayList<>();
         RandomGenerator forJoins = random.split();
         RandomGenerator forWrites = random.split();
+        Meter meter = new Meter(target::nodes);
         Threads.runAll(List.of(
                 () -> queries.run(
                         schedule,
@@ -71,17 +72,34 @@ final class Generator implements AutoCloseable {
                         forJoins,
                         new QueryLoad.Listener(joins::add, answers::add)),
                 () -> writes.run(schedule, setup.writeRate().dividedBy(traffic.share.of()), forWrites, bulks::add),
-                () -> usage.addAll(new Meter(target::nodes).watch(schedule, setup.seconds())),
+                () -> {
+                    if (traffic.progress) {
+                        Progress.print(schedule, joins, bulks);
+                    }
+                },
+                () -> usage.addAll(meter.watch(schedule, setup.seconds())),
                 () -> outages.addAll(fault.inject(target, schedule, random))));
+        meter.leadsLost().ifPresent(count -> System.out.printf("Leads that running nodes have lost: %d%n", count));
         return new Recording(setup, List.copyOf(joins), List.copyOf(bulks), List.copyOf(answers), usage, outages);
     }
 
-    private static void waitUntil(Instant start) {
-        Duration left = Duration.between(Instant.now(), start);
-        if (left.isNegative()) {
-            throw new IllegalStateException("not ready before --start-at " + start);
+    /** Gives the length of the warm-up. A generator that is late has a shorter one, so that the timed part begins on time. */
+    private Duration awaitWarmUp() {
+        Duration planned = Duration.ofSeconds(traffic.warmUpSeconds);
+        if (traffic.startAt.isEmpty()) {
+            return planned;
         }
-        new Schedule(left, Duration.ZERO).sleepUntil(0);
+        Duration early = Duration.between(Instant.now(), traffic.startAt.get());
+        if (!early.isNegative()) {
+            new Schedule(early, Duration.ZERO).sleepUntil(0);
+            return planned;
+        }
+        if (planned.plus(early).isNegative()) {
+            throw new IllegalStateException(
+                    "not ready by the end of the warm-up that began at " + traffic.startAt.get());
+        }
+        System.out.printf("Ready %d s after --start-at, so the warm-up is that much shorter%n", -early.toSeconds());
+        return planned.plus(early);
     }
 
     /** Completes the write log, or leaves it unfinished and throws. */

@@ -1,5 +1,6 @@
 package io.cutline.harness.bench;
 
+import io.cutline.harness.history.Totals;
 import io.cutline.harness.report.Recording;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,6 @@ final class MergeCommand implements Callable<Integer> {
             parts.add(records.recording(generator));
         }
         Recording merged = Recording.merge(parts);
-        return reporting.conclude(merged, merged.answers(), records);
+        return reporting.conclude(merged, merged.answers(), Totals.NONE, records);
     }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -56,18 +57,27 @@ final class Meter {
         return usage;
     }
 
+    /** The elections since the nodes started, apart from hand-overs and those that a node's death caused. Empty if none tells. */
+    OptionalLong leadsLost() {
+        return local().flatMap(node ->
+                        node.rest().attempt("GET", "/metrics", "").body().lines())
+                .filter(line -> line.startsWith("cutline_leads_lost_total"))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .reduce(Long::sum);
+    }
+
     private Stream<Node> local() {
         return nodes.get().stream().filter(node -> node.pid() != 0);
     }
 
-    private double nodeCpuSeconds() {
+    double nodeCpuSeconds() {
         local().forEach(node -> ProcessHandle.of(node.pid())
                 .flatMap(process -> process.info().totalCpuDuration())
                 .ifPresent(cpu -> cpuByPid.put(node.pid(), cpu)));
         return cpuByPid.values().stream().mapToLong(Duration::toMillis).sum() / 1e3;
     }
 
-    private static double ownCpuSeconds() {
+    static double ownCpuSeconds() {
         return ProcessHandle.current()
                         .info()
                         .totalCpuDuration()

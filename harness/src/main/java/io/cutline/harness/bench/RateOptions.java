@@ -61,7 +61,7 @@ class RateOptions {
     Optional<Integer> dashboards;
 
     double joinRate(Profile profile) {
-        return joinRate.orElse(profile == Profile.EXPLOSION ? EXPLOSION_JOIN_RATE : JOIN_RATE);
+        return joinRate.orElse(profile.equals(Profile.EXPLOSION) ? EXPLOSION_JOIN_RATE : JOIN_RATE);
     }
 
     boolean surges() {

@@ -2,6 +2,7 @@ package io.cutline.harness.bench;
 
 import io.cutline.harness.report.Recording;
 import io.cutline.harness.report.Window;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.DoubleFunction;
 
@@ -9,13 +10,14 @@ import java.util.function.DoubleFunction;
 final class RateSearch {
     private static final double PRECISION = 1.05;
     private static final double WRITES_KEPT_UP = 0.97;
-    private static final int MOST_RUNS = 12;
 
     private final double limitMillis;
+    private final int mostRuns;
     private final DoubleFunction<Recording> runAt;
 
-    RateSearch(double limitMillis, DoubleFunction<Recording> runAt) {
+    RateSearch(double limitMillis, int mostRuns, DoubleFunction<Recording> runAt) {
         this.limitMillis = limitMillis;
+        this.mostRuns = mostRuns;
         this.runAt = runAt;
     }
 
@@ -25,7 +27,7 @@ final class RateSearch {
         double passed = 0;
         double failed = Double.POSITIVE_INFINITY;
         double rate = firstRate;
-        for (int runs = 0; runs < MOST_RUNS && failed > passed * PRECISION; runs++) {
+        for (int runs = 0; runs < mostRuns && failed > passed * PRECISION; runs++) {
             Recording run = runAt.apply(rate);
             if (passes(rate, Window.of(run))) {
                 best = Optional.of(run);
@@ -38,12 +40,43 @@ final class RateSearch {
         return best;
     }
 
+    /**
+     * Tries rising rates in turn, since p99 need not rise with the rate where a run has few queries. It stops after a run that was
+     * overloaded, in which even the median is over the limit, or after two in a row have failed above one that passed.
+     */
+    Optional<Recording> among(List<Double> rates) {
+        Optional<Recording> best = Optional.empty();
+        int failedInARow = 0;
+        for (double rate : rates) {
+            Recording run = runAt.apply(rate);
+            Window timed = Window.of(run);
+            if (passes(rate, timed)) {
+                best = Optional.of(run);
+                failedInARow = 0;
+            } else if (timed.joins().p50() > limitMillis || (best.isPresent() && ++failedInARow == 2)) {
+                break;
+            }
+        }
+        return best;
+    }
+
     private boolean passes(double rate, Window timed) {
         boolean passes = timed.joins().p99() <= limitMillis
                 && timed.writesPerSecond() >= WRITES_KEPT_UP * timed.offeredWritesPerSecond();
         System.out.printf(
                 "  p99 %.1f ms at %.1f joins/s beside %.0f writes/s: %s%n",
                 timed.joins().p99(), rate, timed.writesPerSecond(), passes ? "passes" : "fails");
+        System.out.printf(
+                "    %.1f joins/s answered, p50 %.1f ms, %d failed; cut age p99 %.0f ms, bulk p99 %.0f ms%n",
+                timed.joinsPerSecond(),
+                timed.joins().p50(),
+                timed.failedJoins(),
+                timed.cutAge().p99(),
+                timed.bulks().p99());
+        timed.byQuery()
+                .forEach((kind, spread) -> System.out.printf(
+                        "    %-8s %5d, p50 %6.0f ms, p99 %6.0f ms%n",
+                        kind, spread.count(), spread.p50(), spread.p99()));
         return passes;
     }
 }

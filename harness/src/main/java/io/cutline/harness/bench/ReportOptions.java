@@ -2,6 +2,7 @@ package io.cutline.harness.bench;
 
 import io.cutline.harness.history.Answer;
 import io.cutline.harness.history.Replay;
+import io.cutline.harness.history.Totals;
 import io.cutline.harness.history.Verdict;
 import io.cutline.harness.report.Recording;
 import io.cutline.harness.report.Report;
@@ -39,15 +40,25 @@ final class ReportOptions {
             description = "After that time, holds every answer against handwritten loops, which are much faster.")
     boolean checkAll;
 
+    @Option(
+            names = "--check-later",
+            description = "Keeps the answers for 'bench parts' instead. On full, it always does.")
+    boolean checkLater;
+
     @Option(names = "--json", paramLabel = "FILE", description = "Where the report goes.")
     Path json = Path.of("bench.json");
 
     @Option(names = "--samples", paramLabel = "FILE", description = "Lists every request there, as CSV.")
     Optional<Path> samples;
 
+    /** DuckDB would need the whole of {@code full} on one machine. */
+    boolean checksLater(Profile profile) {
+        return checkLater || profile.isFull();
+    }
+
     /** Checks the answers, writes and prints the report, and gives the exit code. */
-    int conclude(Recording run, List<Answer> answers, Records records) throws IOException, SQLException {
-        Report report = Report.of(run, check(run, answers, records));
+    int conclude(Recording run, List<Answer> answers, Totals totals, Records records) throws IOException, SQLException {
+        Report report = Report.of(run, check(run, answers, totals, records));
         report.write(json);
         if (samples.isPresent()) {
             SampleFile.write(run, samples.get());
@@ -56,17 +67,19 @@ final class ReportOptions {
         return report.verdict().wrong().isEmpty() ? 0 : VOID;
     }
 
-    private Verdict check(Recording run, List<Answer> answers, Records records) throws IOException, SQLException {
-        boolean all = run.setup().profile() == Profile.SMALL;
+    private Verdict check(Recording run, List<Answer> answers, Totals totals, Records records)
+            throws IOException, SQLException {
+        boolean all = run.setup().profile().equals(Profile.SMALL);
         Duration allowed =
                 checkSeconds.map(Duration::ofSeconds).orElse(all ? ChronoUnit.FOREVER.getDuration() : CHECK_TIME);
-        if (answers.isEmpty() || allowed.isZero()) {
+        if (checksLater(run.setup().profile())
+                || ((answers.isEmpty() || allowed.isZero()) && totals.equals(Totals.NONE))) {
             return Verdict.unchecked(answers);
         }
         System.out.println("Replaying the writes in DuckDB");
         try (var replay = new Replay(records.dataset(), records.writeLogs())) {
             Verdict verdict = Verdict.of(answers, replay, allowed);
-            return checkAll ? verdict.completed(answers, replay) : verdict;
+            return (checkAll ? verdict.completed(answers, replay) : verdict).withWrong(totals.faults(replay));
         }
     }
 }

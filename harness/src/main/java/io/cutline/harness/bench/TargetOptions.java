@@ -62,7 +62,7 @@ final class TargetOptions {
         if (!addresses.nodes().isEmpty()) {
             return new Target.Addressed(addresses.nodes());
         }
-        int count = nodes.orElse(profile == Profile.SMALL ? 3 : 6);
+        int count = nodes.orElse(profile.equals(Profile.SMALL) ? 3 : 6);
         return relayed ? startRig(count) : start(count);
     }
 

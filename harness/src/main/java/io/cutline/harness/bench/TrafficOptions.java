@@ -56,6 +56,15 @@ final class TrafficOptions extends RateOptions {
             description = "When the warm-up begins, as in 2030-01-31T12:00:00Z.")
     Optional<Instant> startAt;
 
+    @Option(
+            names = "--ramp",
+            paramLabel = "SECONDS",
+            description = "The load rises to its full rate over so much of the warm-up.")
+    int rampSeconds;
+
+    @Option(names = "--progress", description = "Prints a line every ten seconds, from the start of the warm-up.")
+    boolean progress;
+
     WriteLoad.BulkSizes bulkSizes() {
         return bulkSize.map(size -> new WriteLoad.BulkSizes(size, size)).orElse(WriteLoad.BulkSizes.USUAL);
     }

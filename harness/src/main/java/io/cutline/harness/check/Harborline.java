@@ -180,7 +180,7 @@ final class Harborline {
         }
     }
 
-    private void replayJoins(Replay replay) throws SQLException {
+    private void replayJoins(Replay replay) throws IOException {
         List<Answer> all = List.copyOf(answers);
         System.out.printf("Replaying %,d joins from %s%n", all.size(), Instant.now());
         Verdict bySql = Verdict.of(all, replay, Duration.ofSeconds(load.replaySeconds));

@@ -5,6 +5,7 @@ import io.cutline.harness.load.Loader;
 import io.cutline.harness.workload.Profile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -61,8 +62,16 @@ final class LoadOptions {
             split = ",",
             paramLabel = "NAME",
             showDefaultValue = Visibility.NEVER,
-            description = "More clients, which run beside the faults: transactions, schema.")
+            description =
+                    "More clients, which run beside the faults: transactions, cursors, versions, schema, splits, tools.")
     List<Extra> extras = new ArrayList<>();
+
+    @Option(
+            names = "--probe-shards",
+            paramLabel = "N",
+            showDefaultValue = Visibility.NEVER,
+            description = "The shards of each probe index (default: one for each node, which leaves none to split).")
+    Optional<Integer> probeShards = Optional.empty();
 
     @Option(
             names = "--warmup",

@@ -1,13 +1,16 @@
 package io.cutline.harness.check;
 
 import io.cutline.harness.check.faults.Recovery;
+import io.cutline.harness.check.faults.Splits;
 import io.cutline.harness.check.judge.Findings;
 import io.cutline.harness.check.judge.Judge;
+import io.cutline.harness.check.probe.Extra;
 import io.cutline.harness.check.probe.Probes;
 import io.cutline.harness.check.seen.Event;
 import io.cutline.harness.check.seen.Notebook;
 import io.cutline.harness.check.seen.Period;
 import io.cutline.harness.check.seen.Promise;
+import io.cutline.harness.check.tools.Tools;
 import io.cutline.tools.client.Node;
 import io.cutline.tools.client.Router;
 import io.cutline.tools.util.Threads;
@@ -51,7 +54,7 @@ final class Run {
         var notebook = new Notebook();
         try (var router = new Router(nodes)) {
             var probes = new Probes(nodes, notebook);
-            probes.createIndices();
+            probes.createIndices(load.probeShards.orElse(nodes.size()), load.extras);
             var harborline = new Harborline(router, load, seed, dir.resolve("write-logs"), notebook);
             List<String> indices = Stream.concat(Probes.INDICES.stream(), harborline.indices().stream())
                     .toList();
@@ -85,7 +88,19 @@ final class Run {
         List<Runnable> clients =
                 new ArrayList<>(probes.clients(seeds, load.cache != LoadOptions.Cache.OFF, load.extras));
         clients.add(() -> harborline.write(forWrites));
+<<<<<<< HEAD
         clients.addAll(harborline.analysts(forJoins));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        clients.add(() -> harborline.join(forJoins));
+=======
+        clients.add(() -> harborline.join(forJoins));
+        if (load.extras.contains(Extra.SPLITS)) {
+            clients.add(new Splits(nodes, notebook, seeds.split())::keepSplitting);
+        }
+        if (load.extras.contains(Extra.TOOLS)) {
+            clients.addAll(Tools.clients(nodes, notebook, dir, seeds.split()));
+        }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         notebook.begin();
         return Threads.start(() -> Threads.runAll(clients));
     }

@@ -24,7 +24,7 @@ record Sources(Dataset data, Notebook notebook) {
         Threads.runAll(Collections.nCopies(
                 CLIENTS,
                 () -> ThreadLocalRandom.current()
-                        .ints(GETS_PER_CLIENT, 0, data.profile().documents(Table.ORDERS))
+                        .longs(GETS_PER_CLIENT, 0, data.profile().documents(Table.ORDERS))
                         .forEach(id -> get(data.document(Table.ORDERS, id), rest))));
     }
 

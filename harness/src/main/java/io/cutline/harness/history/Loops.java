@@ -1,50 +1,47 @@
 package io.cutline.harness.history;
 
+import static io.cutline.harness.history.Partial.row;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.history.Versions.Buyer;
 import io.cutline.harness.history.Versions.Order;
 import io.cutline.harness.history.Versions.Supplier;
+import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Query;
+import io.cutline.harness.workload.QueryKind;
+import io.cutline.harness.workload.Share;
 import io.cutline.harness.workload.Table;
 import io.cutline.tools.client.Json;
-import java.sql.SQLException;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Answers the workload's queries with a handwritten loop each, which is fast enough for every answer of a long run. It
- * must equal {@link Replay}, which runs their SQL.
+ * must equal {@link Replay}, which runs their SQL. Data that is too large for one machine is checked in {@link Parts}.
  */
 public final class Loops implements Oracle {
-    private static final int LATEST_ROWS = 100;
-    private static final int TOP_ROWS = 20;
     private static final String GERMANY = "DE";
-    private static final Comparator<Pair> NEWEST_FIRST = Comparator.<Pair>comparingLong(
-                    pair -> -pair.order().created())
-            .thenComparing(pair -> String.valueOf(pair.order().id()))
-            .thenComparing(pair -> String.valueOf(pair.supplier().id()));
 
+    private final Dataset data;
     private final Versions versions;
     private final Map<String, At> cuts = new ConcurrentHashMap<>();
 
-    private record Pair(Order order, Supplier supplier) {}
-
-    /** A cut's numbers for each index; none for an index that the query does not name. */
-    private record At(long[] orders, long[] suppliers, long[] buyers) {
+    /** A cut's numbers for orders and suppliers; none for an index that the query does not name. */
+    private record At(long[] orders, long[] suppliers) {
         static At parse(String seqNos) {
             JsonNode cut = Json.parse(seqNos);
-            return new At(of(Table.ORDERS, cut), of(Table.SUPPLIERS, cut), of(Table.BUYERS, cut));
+            return new At(of(Table.ORDERS, cut), of(Table.SUPPLIERS, cut));
         }
 
         private static long[] of(Table table, JsonNode cut) {
@@ -72,12 +69,42 @@ public final class Loops implements Oracle {
         }
     }
 
-    public Loops(Replay replay) throws SQLException {
-        versions = new Versions(replay, replay.tables());
+    /** The digest of rows in no order, without keeping them. */
+    private static final class Unordered {
+        private long count;
+        private long hash;
+
+        void add(Object... cells) {
+            count++;
+            hash += Digest.of(List.of(row(cells)), false).hash();
+        }
+
+        List<List<Object>> rows() {
+            return List.of(row(count, hash));
+        }
     }
 
+    /**
+     * Reads one of the {@link Parts} of a history into memory.
+     *
+     * @param queries all that will be asked
+     */
+    public Loops(Dataset data, Path logs, Share part, List<Query> queries) throws IOException {
+        this.data = data;
+        Set<Object> buyers = queries.stream()
+                .filter(query -> query.kind() == QueryKind.BUYER)
+                .map(query -> query.parameters().getFirst())
+                .collect(Collectors.toSet());
+        versions = new Versions(data, logs, part, buyers);
+    }
+
+    /** Right only if this part is the whole. */
     @Override
     public Digest answer(Query query, String seqNos) {
+        return Partial.merge(query.kind(), List.of(partial(query, seqNos)));
+    }
+
+    public Partial partial(Query query, String seqNos) {
         At at = cuts.computeIfAbsent(seqNos, At::parse);
         List<Object> p = query.parameters();
         List<List<Object>> rows = switch (query.kind()) {
@@ -91,7 +118,7 @@ public final class Loops implements Oracle {
             case EXPORT -> export(rated(GERMANY, 4.0, at), at);
             case AGGREGATE -> spend(rated(GERMANY, 4.0, at), Long.MIN_VALUE, at);
         };
-        return Digest.of(rows, query.kind().isOrdered());
+        return new Partial(rows);
     }
 
     private List<Supplier> rated(Object country, Object rating, At at) {
@@ -102,24 +129,22 @@ public final class Loops implements Oracle {
     }
 
     private static List<List<Object>> latest(List<Supplier> suppliers, At at) {
-        Queue<Pair> newest = new PriorityQueue<>(NEWEST_FIRST.reversed());
+        Queue<List<Object>> newest = new PriorityQueue<>(Partial.NEWEST_FIRST.reversed());
         join(suppliers, at, (order, supplier) -> {
-            if (newest.size() < LATEST_ROWS
-                    || order.created() >= newest.element().order().created()) {
-                newest.add(new Pair(order, supplier));
+            if (newest.size() < Partial.LATEST_ROWS
+                    || order.created() >= (Long) newest.element().get(2)) {
+                newest.add(row(
+                        String.valueOf(order.id()),
+                        order.cents(),
+                        order.created(),
+                        supplier.name(),
+                        String.valueOf(supplier.id())));
             }
-            if (newest.size() > LATEST_ROWS) {
+            if (newest.size() > Partial.LATEST_ROWS) {
                 newest.remove();
             }
         });
-        return newest.stream()
-                .sorted(NEWEST_FIRST)
-                .map(pair -> row(
-                        String.valueOf(pair.order().id()),
-                        pair.order().cents(),
-                        pair.order().created(),
-                        pair.supplier().name()))
-                .toList();
+        return List.copyOf(newest);
     }
 
     private static List<List<Object>> spend(List<Supplier> suppliers, long since, At at) {
@@ -143,26 +168,24 @@ public final class Loops implements Oracle {
             }
         });
         return totals.rows().stream()
-                .map(group -> row(group.getFirst(), group.getLast()))
-                .sorted(Comparator.<List<Object>>comparingLong(group -> -(Long) group.getLast())
-                        .thenComparing(group -> (String) group.getFirst()))
-                .limit(TOP_ROWS)
+                .sorted(Partial.LARGEST_FIRST)
+                .limit(Partial.TOP_ROWS)
                 .toList();
     }
 
     private List<List<Object>> buyer(long buyer, long since, At at) {
-        List<List<Object>> rows = new ArrayList<>();
+        var found = new Unordered();
         for (Order order : versions.ordersByBuyer.get(buyer)) {
             if (order.created() >= since && order.isIn(at.orders())) {
                 String id = String.valueOf(order.id());
                 List<Supplier> matches = live(order.domain().suppliers, at).toList();
-                matches.forEach(supplier -> rows.add(row(id, order.status(), supplier.name(), supplier.rating())));
+                matches.forEach(supplier -> found.add(id, order.status(), supplier.name(), supplier.rating()));
                 if (matches.isEmpty()) {
-                    rows.add(row(id, order.status(), null, null));
+                    found.add(id, order.status(), null, null);
                 }
             }
         }
-        return rows;
+        return found.rows();
     }
 
     private List<List<Object>> search(String word, At at) {
@@ -172,20 +195,17 @@ public final class Loops implements Oracle {
                 totals.add(word, order);
             }
         });
-        return List.of(
-                totals.rows().isEmpty()
-                        ? row(0L, null)
-                        : totals.rows().getFirst().subList(1, 3));
+        return totals.rows();
     }
 
+    /** Buyers are never written, so each is as it was loaded. */
     private List<List<Object>> threeWay(List<Supplier> suppliers, String tier, long since, At at) {
         var totals = new Totals();
         join(suppliers, at, (order, _) -> {
             if (order.created() >= since) {
-                for (Buyer buyer : versions.buyersById.get(order.buyer())) {
-                    if (buyer.isIn(at.buyers()) && buyer.tier().equals(tier)) {
-                        totals.add(buyer.region(), order);
-                    }
+                List<Object> buyer = data.document(Table.BUYERS, order.buyer()).values();
+                if (buyer.get(2).equals(tier)) {
+                    totals.add((String) buyer.get(1), order);
                 }
             }
         });
@@ -193,24 +213,22 @@ public final class Loops implements Oracle {
     }
 
     private List<List<Object>> idle(String country, long since, At at) {
-        return List.of(row(live(versions.suppliersByCountry.get(country), at)
-                .filter(supplier -> supplier.domain().orders.stream()
-                        .noneMatch(order -> order.created() >= since && order.isIn(at.orders())))
-                .count()));
+        return List.of(row(
+                country,
+                live(versions.suppliersByCountry.get(country), at)
+                        .filter(supplier -> supplier.domain().orders.stream()
+                                .noneMatch(order -> order.created() >= since && order.isIn(at.orders())))
+                        .count()));
     }
 
     private static List<List<Object>> export(List<Supplier> suppliers, At at) {
-        List<List<Object>> rows = new ArrayList<>();
+        var found = new Unordered();
         join(
                 suppliers,
                 at,
-                (order, supplier) -> rows.add(row(
-                        String.valueOf(order.id()),
-                        order.cents(),
-                        order.status(),
-                        supplier.name(),
-                        supplier.rating())));
-        return rows;
+                (order, supplier) -> found.add(
+                        String.valueOf(order.id()), order.cents(), order.status(), supplier.name(), supplier.rating()));
+        return found.rows();
     }
 
     private static void join(List<Supplier> suppliers, At at, BiConsumer<Order, Supplier> match) {
@@ -229,9 +247,5 @@ public final class Loops implements Oracle {
 
     private static long millis(Object time) {
         return ((LocalDateTime) time).toInstant(ZoneOffset.UTC).toEpochMilli();
-    }
-
-    private static List<Object> row(Object... cells) {
-        return Arrays.asList(cells);
     }
 }

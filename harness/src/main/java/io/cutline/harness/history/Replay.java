@@ -3,6 +3,7 @@ package io.cutline.harness.history;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Query;
+import io.cutline.harness.workload.Share;
 import io.cutline.harness.workload.Table;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.util.Folders;
@@ -30,12 +31,14 @@ public final class Replay implements Oracle, AutoCloseable {
     private static final int BEFORE_ALL = -1;
 
     private final Dataset data;
+    private final Path logs;
     private final Path scratch = Folders.temporary();
     private final DuckDBConnection database;
 
     /** @param logs a folder of {@link WriteLog}s, which must hold every write since the load */
     public Replay(Dataset data, Path logs) throws IOException, SQLException {
         this.data = data;
+        this.logs = logs;
         database = DriverManager.getConnection("jdbc:duckdb:").unwrap(DuckDBConnection.class);
         try (Statement statement = database.createStatement()) {
             WriteLog.requireWhole(logs);
@@ -71,24 +74,14 @@ public final class Replay implements Oracle, AutoCloseable {
         }
     }
 
-    interface RowReader {
-        void read(ResultSet row) throws SQLException;
+    int shards(Table table) {
+        return data.profile().shards(table);
     }
 
-    List<Table> tables() {
-        return data.profile().tables();
-    }
-
-    /** Each row has the version's shard, its first and its last number, and then these columns. */
-    void forEachVersion(Table table, String columns, String order, RowReader reader) throws SQLException {
-        String sql = "SELECT shard, first_seq_no, last_seq_no, %s FROM %s_versions ORDER BY %s"
-                .formatted(columns, table.index(), order);
-        try (Statement statement = database.createStatement();
-                ResultSet rows = statement.executeQuery(sql)) {
-            while (rows.next()) {
-                reader.read(rows);
-            }
-        }
+    /** The same history, for the handwritten loops. */
+    Loops loops(List<Answer> answers) throws IOException {
+        return new Loops(
+                data, logs, Share.ALL, answers.stream().map(Answer::query).toList());
     }
 
     private String tablesAt(JsonNode cut) throws SQLException {
@@ -117,7 +110,7 @@ public final class Replay implements Oracle, AutoCloseable {
         IntStream.range(0, parts).parallel().forEach(part -> {
             try (var log = new WriteLog(folder)) {
                 for (Table table : data.profile().tables()) {
-                    for (int id = part; id < data.profile().documents(table); id += parts) {
+                    for (long id = part; id < data.profile().documents(table); id += parts) {
                         log.applied(data.document(table, id), 0, BEFORE_ALL);
                     }
                 }
@@ -155,7 +148,7 @@ public final class Replay implements Oracle, AutoCloseable {
                 .map(field -> field.name() + ": '" + sqlType(field) + "'")
                 .collect(Collectors.joining(", "));
         return "read_csv([%s], auto_detect = false, header = false, columns = {%s, %s})"
-                .formatted(files, "id: 'INTEGER', shard: 'INTEGER', seq_no: 'BIGINT', deleted: 'BOOLEAN'", fields);
+                .formatted(files, "id: 'BIGINT', shard: 'INTEGER', seq_no: 'BIGINT', deleted: 'BOOLEAN'", fields);
     }
 
     private static String quoted(Path path) {

@@ -1,6 +1,7 @@
 package io.cutline.harness.history;
 
 import io.cutline.harness.workload.QueryKind;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -51,22 +52,30 @@ public record Verdict(int answers, Map<QueryKind, Long> checkedByKind, List<Stri
     }
 
     /** Holds every answer against the {@link Loops}, if this verdict left some unchecked. What it found wrong stays so. */
-    public Verdict completed(List<Answer> all, Replay replay) throws SQLException {
+    public Verdict completed(List<Answer> all, Replay replay) throws IOException {
         if (checked() == answers) {
             return this;
         }
-        Verdict second = of(all, new Loops(replay), ChronoUnit.FOREVER.getDuration());
+        Verdict second = of(all, replay.loops(all), ChronoUnit.FOREVER.getDuration());
         return new Verdict(
                 answers,
                 second.checkedByKind,
                 Stream.concat(wrong.stream(), second.wrong.stream()).distinct().toList());
     }
 
+    public Verdict withWrong(List<String> more) {
+        return new Verdict(
+                answers,
+                checkedByKind,
+                Stream.concat(wrong.stream(), more.stream()).toList());
+    }
+
     public long checked() {
         return checkedByKind.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    private static List<Answer> inTurns(List<Answer> answers) {
+    /** In random order, with the kinds of query taking turns. */
+    public static List<Answer> inTurns(List<Answer> answers) {
         record Turn(int number, Answer answer) {}
         List<Answer> shuffled = new ArrayList<>(answers);
         Collections.shuffle(shuffled);

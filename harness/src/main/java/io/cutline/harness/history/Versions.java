@@ -1,16 +1,30 @@
 package io.cutline.harness.history;
 
+import io.cutline.harness.history.WriteLog.Entry;
+import io.cutline.harness.workload.Dataset;
+import io.cutline.harness.workload.Share;
 import io.cutline.harness.workload.Table;
-import java.sql.ResultSet;
-import java.sql.SQLException;
+import io.cutline.harness.workload.Write;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Every version of every document, on the heap, grouped by what the workload's queries look up. Immutable once read. */
+/**
+ * Every version of every order and supplier in one of the {@link Parts}, on the heap, grouped by what the workload's queries
+ * look up. It is made from the data set and the write logs on all cores, and is immutable afterwards.
+ */
 final class Versions {
+    private static final long BEFORE_ALL = -1;
+    private static final int IDS_PER_TASK = 1 << 16;
+
     /** A document as it was from one number of its shard up to another. */
     interface Version {
         int shard();
@@ -40,7 +54,7 @@ final class Versions {
             int shard,
             long first,
             long last,
-            int id,
+            long id,
             Domain domain,
             long buyer,
             String status,
@@ -52,7 +66,7 @@ final class Versions {
             int shard,
             long first,
             long last,
-            int id,
+            long id,
             Domain domain,
             String name,
             double rating,
@@ -60,20 +74,23 @@ final class Versions {
             boolean verified)
             implements Version {}
 
-    record Buyer(int shard, long first, long last, String region, String tier) implements Version {}
-
+    /** Only of the buyers that were asked for. */
     final Groups<Long, Order> ordersByBuyer = new Groups<>();
+
     final Groups<String, Supplier> suppliersByCountry = new Groups<>();
     final Groups<String, Supplier> suppliersByCategory = new Groups<>();
     final Groups<String, Supplier> suppliersByWord = new Groups<>();
-    final Groups<Long, Buyer> buyersById = new Groups<>();
-    private final Map<String, Domain> domains = new HashMap<>();
+    private final Map<String, Domain> domains = new ConcurrentHashMap<>();
+    private final Map<Object, String> sharedTexts = new ConcurrentHashMap<>();
+    private final Parts parts;
+    private final int part;
+    private final Set<Object> buyers;
 
-    static final class Groups<K, V extends Version> {
-        private final Map<K, List<V>> groups = new HashMap<>();
+    static final class Groups<K, V> {
+        private final Map<K, List<V>> groups = new ConcurrentHashMap<>();
 
-        private void add(K key, V version) {
-            groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(version);
+        private void add(K key, V value) {
+            append(groups.computeIfAbsent(key, _ -> new ArrayList<>()), value);
         }
 
         List<V> get(K key) {
@@ -81,62 +98,95 @@ final class Versions {
         }
     }
 
-    Versions(Replay replay, List<Table> tables) throws SQLException {
-        // In the order of the key, so that a domain's orders lie side by side in memory.
-        replay.forEachVersion(
-                Table.ORDERS,
-                "_id::INTEGER, domain, buyer_id, status, amount_cents, epoch_ms(created_at)",
-                "domain",
-                this::addOrder);
-        replay.forEachVersion(
-                Table.SUPPLIERS,
-                "_id::INTEGER, domain, name, rating, category, verified, country",
-                "country",
-                this::addSupplier);
-        if (tables.contains(Table.BUYERS)) {
-            replay.forEachVersion(Table.BUYERS, "region, tier, buyer_id", "buyer_id", this::addBuyer);
+    private record Valid(Write write, int shard, long first, long last) {}
+
+    /** @param logs must hold every write to each document that was ever in this part, and may hold others */
+    Versions(Dataset data, Path logs, Share share, Set<Object> buyers) throws IOException {
+        parts = new Parts(data, share.of());
+        part = share.index();
+        this.buyers = buyers;
+        forEachVersion(Table.SUPPLIERS, logs, this::addSupplier);
+        forEachVersion(Table.ORDERS, logs, this::addOrder);
+    }
+
+    private void forEachVersion(Table table, Path logs, Consumer<Valid> visitor) throws IOException {
+        var written = new Groups<Long, Entry>();
+        WriteLog.forEach(logs, table, entry -> written.add(entry.write().id(), entry));
+        written.groups.values().parallelStream().forEach(entries -> {
+            entries.sort(Comparator.comparingLong(Entry::seqNo));
+            for (int i = 0; i < entries.size(); i++) {
+                Entry entry = entries.get(i);
+                if (!entry.write().isDelete() && parts.of(entry.write()) == part) {
+                    visitor.accept(new Valid(entry.write(), entry.shard(), entry.seqNo(), lastBefore(entries, i + 1)));
+                }
+            }
+        });
+        long loaded = parts.data().profile().documents(table);
+        LongStream.range(0, Math.ceilDiv(loaded, IDS_PER_TASK)).parallel().forEach(task -> {
+            for (long id = task * IDS_PER_TASK; id < Math.min(loaded, (task + 1) * IDS_PER_TASK); id++) {
+                if (parts.of(table, id) == part) {
+                    List<Entry> entries = written.get(id);
+                    // A loaded document's shard matters, and is known, only once a write supersedes it.
+                    int shard = entries.isEmpty() ? 0 : entries.getFirst().shard();
+                    visitor.accept(
+                            new Valid(parts.data().document(table, id), shard, BEFORE_ALL, lastBefore(entries, 0)));
+                }
+            }
+        });
+    }
+
+    /** A write that was logged twice leaves its first copy valid at no number. */
+    private static long lastBefore(List<Entry> entries, int next) {
+        return next < entries.size() ? entries.get(next).seqNo() - 1 : Long.MAX_VALUE;
+    }
+
+    private void addOrder(Valid valid) {
+        List<Object> values = valid.write().values();
+        var order = new Order(
+                valid.shard(),
+                valid.first(),
+                valid.last(),
+                valid.write().id(),
+                domain((String) values.get(0)),
+                (Long) values.get(1),
+                shared(values.get(2)),
+                (Long) values.get(3),
+                (Long) values.get(4));
+        append(order.domain().orders, order);
+        if (buyers.contains(values.get(1))) {
+            ordersByBuyer.add(order.buyer(), order);
         }
     }
 
-    private void addOrder(ResultSet row) throws SQLException {
-        var order = new Order(
-                row.getInt(1),
-                row.getLong(2),
-                row.getLong(3),
-                row.getInt(4),
-                domain(row.getString(5)),
-                row.getLong(6),
-                row.getString(7).intern(),
-                row.getLong(8),
-                row.getLong(9));
-        order.domain().orders.add(order);
-        ordersByBuyer.add(order.buyer(), order);
-    }
-
-    private void addSupplier(ResultSet row) throws SQLException {
+    private void addSupplier(Valid valid) {
+        List<Object> values = valid.write().values();
         var supplier = new Supplier(
-                row.getInt(1),
-                row.getLong(2),
-                row.getLong(3),
-                row.getInt(4),
-                domain(row.getString(5)),
-                row.getString(6),
-                row.getDouble(7),
-                row.getString(8).intern(),
-                row.getBoolean(9));
-        supplier.domain().suppliers.add(supplier);
-        suppliersByCountry.add(row.getString(10), supplier);
+                valid.shard(),
+                valid.first(),
+                valid.last(),
+                valid.write().id(),
+                domain((String) values.get(0)),
+                (String) values.get(1),
+                (Double) values.get(3),
+                shared(values.get(4)),
+                (Boolean) values.get(6));
+        append(supplier.domain().suppliers, supplier);
+        suppliersByCountry.add((String) values.get(2), supplier);
         suppliersByCategory.add(supplier.category(), supplier);
         Stream.of(supplier.name().split(" ")).distinct().forEach(word -> suppliersByWord.add(word, supplier));
     }
 
-    private void addBuyer(ResultSet row) throws SQLException {
-        buyersById.add(
-                row.getLong(6),
-                new Buyer(row.getInt(1), row.getLong(2), row.getLong(3), row.getString(4), row.getString(5)));
-    }
-
     private Domain domain(String name) {
         return name == null ? new Domain(null) : domains.computeIfAbsent(name, Domain::new);
+    }
+
+    private String shared(Object text) {
+        return sharedTexts.computeIfAbsent(text, String.class::cast);
+    }
+
+    private static <V> void append(List<V> list, V value) {
+        synchronized (list) {
+            list.add(value);
+        }
     }
 }

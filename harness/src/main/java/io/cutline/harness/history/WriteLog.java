@@ -7,11 +7,13 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +32,38 @@ public final class WriteLog implements History, AutoCloseable {
 
     /** Receives a logged order. */
     public interface OrderVisitor {
-        void visit(int id, boolean deleted);
+        void visit(long id, boolean deleted);
+    }
+
+    /** One line of a log. */
+    record Entry(Write write, int shard, long seqNo) {
+        private static final int FIRST_FIELD = 4;
+
+        static Entry parse(Table table, String line) {
+            String[] cells = line.split(",", -1);
+            List<Object> values = new ArrayList<>();
+            for (int i = 0;
+                    !Boolean.parseBoolean(cells[3]) && i < table.fields().size();
+                    i++) {
+                values.add(value(table.fields().get(i), cells[FIRST_FIELD + i]));
+            }
+            return new Entry(
+                    new Write(table, Long.parseLong(cells[0]), values),
+                    Integer.parseInt(cells[1]),
+                    Long.parseLong(cells[2]));
+        }
+
+        private static Object value(Table.Field field, String cell) {
+            return cell.isEmpty()
+                    ? null
+                    : switch (field.type()) {
+                        case "long", "date" -> Long.valueOf(cell);
+                        case "integer" -> Integer.valueOf(cell);
+                        case "double" -> Double.valueOf(cell);
+                        case "boolean" -> Boolean.valueOf(cell);
+                        default -> cell;
+                    };
+        }
     }
 
     public WriteLog(Path folder) throws IOException {
@@ -77,7 +110,17 @@ public final class WriteLog implements History, AutoCloseable {
         for (Path file : finished(folder, Table.ORDERS)) {
             try (Stream<String> lines = Files.lines(file)) {
                 lines.map(line -> line.split(",", 5))
-                        .forEach(cells -> visitor.visit(Integer.parseInt(cells[0]), Boolean.parseBoolean(cells[3])));
+                        .forEach(cells -> visitor.visit(Long.parseLong(cells[0]), Boolean.parseBoolean(cells[3])));
+            }
+        }
+    }
+
+    /** Visits all the writes to a table in a folder's logs, from many threads. */
+    static void forEach(Path folder, Table table, Consumer<Entry> visitor) throws IOException {
+        requireWhole(folder);
+        for (Path file : finished(folder, table)) {
+            try (Stream<String> lines = Files.lines(file)) {
+                lines.parallel().map(line -> Entry.parse(table, line)).forEach(visitor);
             }
         }
     }

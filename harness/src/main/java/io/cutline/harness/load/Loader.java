@@ -6,19 +6,18 @@ import io.cutline.harness.workload.Write;
 import io.cutline.tools.client.BulkClient;
 import io.cutline.tools.client.BulkClient.Outcome;
 import io.cutline.tools.client.Json;
-import io.cutline.tools.client.Node;
 import io.cutline.tools.client.RestClient;
 import io.cutline.tools.client.Router;
 import io.cutline.tools.util.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -32,12 +31,22 @@ public final class Loader {
     private static final int BULK_SIZE = 5_000;
     private static final int BULKS_PER_NODE = 3;
 
-    /** One by one, 64 nodes took a minute. All at once, a thousand would be an overload. */
-    private static final int NODES_ASKED_AT_ONCE = 8;
+    /** Such a bulk is for one group, whose log is applied in order. */
+    private static final int BULKS_TO_OWN_NODE = 6;
+
+    /** A bulk may go to every group, so in a large cluster more would only queue. */
+    private static final int MOST_BULKS = 48;
+
+    private static final int NODES_ASKED = 8;
 
     private static final int TOO_MANY_REQUESTS = 429;
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Duration BACK_OFF = Duration.ofMillis(100);
+
+    /** In a smaller cluster an index begins with all the groups that it will have. */
+    private static final int SPLITS_FROM_NODES = 12;
+
+    private static final Duration SETTLED_AFTER = Duration.ofSeconds(3);
 
     private final Router router;
     private final Dataset data;
@@ -67,17 +76,112 @@ public final class Loader {
 
     /** Fails if one of the indices exists: it may be somebody's own. */
     public void createIndices(int replicas) {
-        data.profile().tables().forEach(table -> create(table, replicas));
+        // The smallest first, since a large index can then be placed round them.
+        data.profile().tables().reversed().forEach(table -> create(table, replicas));
         rest.awaitGreen(PATIENCE);
     }
 
     /** @param progress is told, from many threads, how many documents are saved so far */
     public void load(int replicas, LongConsumer progress) {
         createIndices(replicas);
+        fill(progress);
+    }
+
+    /** As {@link #load}, into indices that have just been made. */
+    public void fill(LongConsumer progress) {
         var saved = new AtomicLong();
         for (Table table : data.profile().tables()) {
-            fill(table, count -> progress.accept(saved.addAndGet(count)));
+            fill(
+                    table,
+                    Routing.EVERY_ID,
+                    Math.min(BULKS_PER_NODE * router.nodes().size(), MOST_BULKS),
+                    count -> progress.accept(saved.addAndGet(count)));
         }
+        requireFull();
+    }
+
+    /** Returns once the groups have stopped splitting and moving, which a load sets off in a large cluster. */
+    public void awaitSettled() {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        if (rest.get("/_cluster/health").require().required("number_of_nodes").asInt() < SPLITS_FROM_NODES) {
+            return;
+        }
+        for (Map<String, Integer> before = Map.of(); System.nanoTime() < deadline; ) {
+            var health = rest.get("/_cluster/health").require();
+            Map<String, Integer> now = currentGroups();
+            boolean moving = health.required("relocating_shards").asInt()
+                            + health.required("initializing_shards").asInt()
+                    > 0;
+            if (!moving && now.equals(before)) {
+                return;
+            }
+            before = moving ? Map.of() : now;
+            LockSupport.parkNanos(SETTLED_AFTER.toNanos());
+        }
+        throw new IllegalStateException("groups still split or move after " + PATIENCE);
+    }
+
+    /** How many groups each index has now, or 0 from nodes that are too old to say. */
+    public Map<String, Integer> currentGroups() {
+        Map<String, Integer> counts = new LinkedHashMap<>();
+        for (Table table : data.profile().tables()) {
+            String index = "/" + table.index();
+            counts.put(
+                    table.index(),
+                    rest.get(index + "/_settings")
+                            .require()
+                            .at(index + "/settings/index/current_groups")
+                            .asInt());
+        }
+        return counts;
+    }
+
+    /** The name of the node that leads each shard. */
+    public Map<Table, List<String>> leaders() {
+        Map<Table, List<String>> leaders = new EnumMap<>(Table.class);
+        for (Table table : data.profile().tables()) {
+            leaders.put(
+                    table,
+                    rest.get("/_cat/shards/" + table.index() + "?format=json")
+                            .require()
+                            .valueStream()
+                            .filter(replica ->
+                                    replica.required("prirep").asText().equals("p"))
+                            .sorted(Comparator.comparingInt(
+                                    replica -> replica.required("shard").asInt()))
+                            .map(replica -> replica.required("node").asText())
+                            .toList());
+            if (leaders.get(table).size() != data.profile().shards(table)) {
+                throw new IllegalStateException("some shard of " + table.index() + " has no leader");
+            }
+        }
+        return leaders;
+    }
+
+    /**
+     * Loads the documents of the shards that one node leads, so that none need cross the network. With a loader for each node,
+     * all given the same {@link #leaders}, the indices are filled.
+     */
+    public void fillShardsOf(String node, Map<Table, List<String>> leaders, LongConsumer progress) {
+        var saved = new AtomicLong();
+        for (Table table : data.profile().tables()) {
+            List<String> byShard = leaders.get(table);
+            var own = new BitSet();
+            IntStream.range(0, byShard.size())
+                    .filter(shard -> byShard.get(shard).equals(node))
+                    .forEach(own::set);
+            if (!own.isEmpty()) {
+                fill(
+                        table,
+                        new Routing(byShard.size(), own),
+                        BULKS_TO_OWN_NODE,
+                        count -> progress.accept(saved.addAndGet(count)));
+            }
+        }
+    }
+
+    /** Throws unless each index has as many documents as the profile says. */
+    public void requireFull() {
         rest.post("/_refresh", "").require();
         for (Table table : data.profile().tables()) {
             long count = rest.get("/" + table.index() + "/_count")
@@ -91,18 +195,25 @@ public final class Loader {
         }
     }
 
-    /** Returns once every node has a cut with the whole load in it. Replay knows no earlier ones. */
+    /**
+     * Returns once every node has a cut with the whole load in it. Replay knows no earlier ones. A refresh sees to that, however many
+     * nodes there are, and a few are then asked, to be sure that queries are answered.
+     */
     public void awaitCut() {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (rest.post("/_refresh", "").require().at("/_shards/failed").asInt() > 0) {
+            if (System.nanoTime() > deadline) {
+                throw new IllegalStateException("no cut with the whole load reaches every node");
+            }
+        }
         String query = data.profile().tables().stream()
                 .map(table -> "SELECT count(*) FROM " + table.index())
                 .collect(Collectors.joining(" UNION ALL "));
         String request = Json.write(Map.of("query", query, "freshness", "latest"));
-        Queue<Node> unasked = new ConcurrentLinkedQueue<>(router.nodes());
-        Threads.runAll(Collections.nCopies(NODES_ASKED_AT_ONCE, () -> {
-            for (Node node = unasked.poll(); node != null; node = unasked.poll()) {
-                node.rest().post("/_sql", request).require();
-            }
-        }));
+        Threads.runAll(router.nodes().stream()
+                .limit(NODES_ASKED)
+                .<Runnable>map(node -> () -> node.rest().post("/_sql", request).require())
+                .toList());
     }
 
     private void create(Table table, int replicas) {
@@ -124,28 +235,28 @@ public final class Loader {
                 .require();
     }
 
-    private void fill(Table table, LongConsumer saved) {
-        int documents = data.profile().documents(table);
-        var next = new AtomicInteger();
+    private void fill(Table table, Routing routing, int senders, LongConsumer saved) {
+        long documents = data.profile().documents(table);
+        long span = routing.span(BULK_SIZE);
+        var next = new AtomicLong();
         Runnable sender = () -> {
-            for (int from = next.getAndAdd(BULK_SIZE); from < documents; from = next.getAndAdd(BULK_SIZE)) {
-                List<Write> writes = IntStream.range(from, Math.min(from + BULK_SIZE, documents))
+            for (long from = next.getAndAdd(span); from < documents; from = next.getAndAdd(span)) {
+                List<Write> writes = routing.idsIn(from, Math.min(from + span, documents))
                         .mapToObj(id -> data.document(table, id))
                         .toList();
                 save(writes);
                 saved.accept(writes.size());
             }
         };
-        Threads.runAll(Collections.nCopies(BULKS_PER_NODE * router.nodes().size(), sender));
+        Threads.runAll(Collections.nCopies(senders, sender));
     }
 
     /** Sends again what was not saved, which is harmless while each id has only one version. */
     private void save(List<Write> writes) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         List<Write> pending = writes;
-        while (true) {
-            List<Outcome> outcomes =
-                    bulks.send(Write.ndjson(pending), pending.size()).outcomes();
+        while (!pending.isEmpty()) {
+            List<Outcome> outcomes = bulks.outcomesIfAnyFailed(Write.ndjson(pending), pending.size());
             List<Write> unsaved = new ArrayList<>();
             for (int i = 0; i < outcomes.size(); i++) {
                 Outcome outcome = outcomes.get(i);

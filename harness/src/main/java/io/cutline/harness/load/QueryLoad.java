@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -73,6 +74,18 @@ public final class QueryLoad implements AutoCloseable {
             close();
         }
         served.join();
+    }
+
+    /** A closed loop instead: each connection sends a query, and the next when that is answered, until the schedule ends. */
+    public void runClosed(Schedule schedule, Supplier<Query> queries, Listener listener) {
+        var run = new Run(schedule, listener);
+        Threads.runAll(analysts.stream()
+                .<Runnable>map(analyst -> () -> {
+                    do {
+                        listener.samples().accept(run.ask(analyst, new Arrival(queries.get(), schedule.now())));
+                    } while (schedule.now() < schedule.end());
+                })
+                .toList());
     }
 
     @Override

@@ -8,12 +8,21 @@ import java.util.random.RandomGenerator;
 
 /** The clock of one run. The warm-up has negative times, and the timed part runs from 0 to {@link #end}. */
 public final class Schedule {
+    private static final double FOOT_OF_RAMP = 0.05;
+
+    private final long rampNanos;
     private final long origin;
     private final long start;
     private volatile long end;
 
     /** A run whose warm-up begins now. */
     public Schedule(Duration warmUp, Duration timed) {
+        this(warmUp, Duration.ZERO, timed);
+    }
+
+    /** @param ramp how much of the warm-up the rates take to rise to their full height */
+    public Schedule(Duration warmUp, Duration ramp, Duration timed) {
+        rampNanos = Math.min(ramp.toNanos(), warmUp.toNanos());
         start = -warmUp.toNanos();
         origin = System.nanoTime() - start;
         end = timed.toNanos();
@@ -55,7 +64,8 @@ public final class Schedule {
         }
     }
 
-    private static double next(double last, Rate rate, RandomGenerator random) {
-        return last + TimeUnit.SECONDS.toNanos(1) / rate.at(last) * random.nextExponential();
+    private double next(double last, Rate rate, RandomGenerator random) {
+        double share = rampNanos == 0 ? 1 : Math.clamp((last - (double) start) / (double) rampNanos, FOOT_OF_RAMP, 1);
+        return last + TimeUnit.SECONDS.toNanos(1) / (share * rate.at(last)) * random.nextExponential();
     }
 }

@@ -33,12 +33,19 @@ public final class TrainCommand implements Callable<Integer> {
     private static final Duration QUERIED_FOR = Duration.ofSeconds(25);
     private static final Duration BULK_PAUSE = Duration.ofMillis(25);
 
+    /**
+     * A node queues every method that the training compiled, and the JVM searches the whole queue for each one that it takes. So the
+     * thresholds are ten times the usual, which leaves out the many methods that are hardly used.
+     */
+    private static final String ONLY_HOT_METHODS =
+            " -XX:Tier3InvocationThreshold=2000 -XX:Tier3MinInvocationThreshold=1000 -XX:Tier3CompileThreshold=20000";
+
     @Parameters(paramLabel = "DIR", description = "An empty folder, for the cluster and for `recording`.")
     Path folder;
 
     @Override
     public Integer call() throws IOException {
-        String record = "-XX:AOTMode=record -XX:AOTConfiguration=" + folder.resolve("%p");
+        String record = "-XX:AOTMode=record -XX:AOTConfiguration=" + folder.resolve("%p") + ONLY_HOT_METHODS;
         try (LocalCluster cluster = LocalCluster.ofNodes(NODES)
                 .dir(folder.resolve("cluster"))
                 .heap("640m")

@@ -22,7 +22,14 @@ public final class Dataset {
     private static final long HISTORY_MILLIS = 730 * DAY_MILLIS;
     private static final long SHUFFLE_PRIME = 2_654_435_761L;
     private static final int WORDS = 5_000;
-    private static final int RANK_LETTERS = 5;
+    private static final int LETTERS = 26;
+
+    /** Five letters spell nearly twelve million ranks, which leaves room for the suppliers that writes add. */
+    private static final int SPELLED_BY_FIVE_LETTERS = 10_000_000;
+
+    private static final String SUPPLIER_ENDING = ".com";
+    private static final int NO_DOMAIN = -1;
+    private static final int UNKNOWN_DOMAINS = 5_000;
     private static final Weighted STATUS = new Weighted(70, 15, 10, 4, 1);
     private static final Weighted COUNTRY = countryShares();
 
@@ -43,19 +50,23 @@ public final class Dataset {
 
     private final Profile profile;
     private final long seed;
+    private final long scrambledSeed;
     private final int suppliers;
     private final int ordinarySuppliers;
-    private final Weighted owners;
-    private final Weighted buyers;
+    private final int rankLetters;
+    private final Zipf owners;
+    private final Zipf buyers;
     private final List<String> words;
 
     public Dataset(Profile profile, long seed) {
         this.profile = profile;
         this.seed = seed;
-        suppliers = profile.documents(Table.SUPPLIERS);
-        ordinarySuppliers = profile == Profile.EXPLOSION ? suppliers / 3 * 2 : suppliers;
-        owners = Weighted.zipf(ordinarySuppliers, 0.9);
-        buyers = Weighted.zipf(profile.buyerIds(), 0.7);
+        scrambledSeed = new SplittableRandom(seed).nextLong();
+        suppliers = profile.suppliers();
+        rankLetters = suppliers < SPELLED_BY_FIVE_LETTERS ? 5 : 6;
+        ordinarySuppliers = profile.equals(Profile.EXPLOSION) ? suppliers / 3 * 2 : suppliers;
+        owners = new Zipf(ordinarySuppliers, 0.9);
+        buyers = new Zipf(profile.buyerIds(), 0.7);
         RandomGenerator random = random(Purpose.WORD, 0);
         words = Stream.generate(() -> letters(random.nextInt(4, 10), random).toString())
                 .distinct()
@@ -72,19 +83,41 @@ public final class Dataset {
     }
 
     /** A document as it is first written. Ids past the profile's size are those that the writes add. */
-    public Write document(Table table, int id) {
+    public Write document(Table table, long id) {
         return switch (table) {
             case ORDERS -> order(id, random(Purpose.ORDER, id));
-            case SUPPLIERS -> supplier(id, random(Purpose.SUPPLIER, id));
+            case SUPPLIERS -> supplier(Math.toIntExact(id), random(Purpose.SUPPLIER, id));
             case BUYERS -> buyer(id, random(Purpose.BUYER, id));
         };
     }
 
-    private Write order(int id, RandomGenerator random) {
+    /**
+     * The number of the domain that {@link #document} gives an order or a supplier, found several times faster. It is
+     * negative if no supplier can have that domain.
+     */
+    public int domainNumber(Table table, long id) {
+        return table == Table.ORDERS
+                ? orderDomain(random(Purpose.ORDER, id))
+                : supplierDomain(rank(Math.toIntExact(id)));
+    }
+
+    /** The same for a domain's text, or for null. */
+    public int domainNumber(String domain) {
+        if (domain == null || !domain.endsWith(SUPPLIER_ENDING)) {
+            return NO_DOMAIN;
+        }
+        int number = 0;
+        for (int i = 1; i <= rankLetters; i++) {
+            number = number * LETTERS + domain.charAt(domain.length() - SUPPLIER_ENDING.length() - i) - 'a';
+        }
+        return number;
+    }
+
+    private Write order(long id, RandomGenerator random) {
         return Write.of(
                 Table.ORDERS,
                 id,
-                orderDomain(random),
+                spelled(orderDomain(random)),
                 buyerId(random),
                 Terms.STATUSES.get(STATUS.draw(random)),
                 1 + (long) StrictMath.exp(random.nextGaussian(9, 1.3)),
@@ -92,35 +125,41 @@ public final class Dataset {
                 phrase(3, 8, random));
     }
 
-    private String orderDomain(RandomGenerator random) {
+    private int orderDomain(RandomGenerator random) {
         double lot = random.nextDouble();
         if (lot < 0.005) {
-            return null;
+            return NO_DOMAIN;
         }
         if (lot < 0.015) {
-            return "unknown-" + random.nextInt(5_000) + ".org";
+            return NO_DOMAIN - 1 - random.nextInt(UNKNOWN_DOMAINS);
         }
         if (lot < 0.045 && ordinarySuppliers < suppliers) {
-            return ownDomain(random.nextInt(ordinarySuppliers, suppliers));
+            return random.nextInt(ordinarySuppliers, suppliers);
         }
         int rank = owners.draw(random);
-        String domain = supplierDomain(rank);
-        return domain != null ? domain : supplierDomain(rank - 1);
+        int domain = supplierDomain(rank);
+        return domain != NO_DOMAIN ? domain : supplierDomain(rank - 1);
     }
 
     /** Rises with the id, give or take a day; the noise is reflected at both ends to keep the spread uniform. */
-    private long createdAt(int id, RandomGenerator random) {
-        int loaded = profile.documents(Table.ORDERS);
+    private long createdAt(long id, RandomGenerator random) {
+        long loaded = profile.orders();
         if (id >= loaded) {
             return NOW_MILLIS + id - loaded;
         }
-        long age =
-                Math.abs(HISTORY_MILLIS * (loaded - id) / loaded + (long) random.nextGaussian(0, (double) DAY_MILLIS));
+        // HISTORY_MILLIS * later / loaded, which for billions of orders would overflow.
+        long later = loaded - id;
+        long even = HISTORY_MILLIS / loaded * later + Long.divideUnsigned(HISTORY_MILLIS % loaded * later, loaded);
+        long age = Math.abs(even + (long) random.nextGaussian(0, (double) DAY_MILLIS));
         return NOW_MILLIS - Math.min(age, 2 * HISTORY_MILLIS - age);
     }
 
+    private int rank(int supplier) {
+        return supplier < suppliers ? (int) (supplier * SHUFFLE_PRIME % suppliers) : supplier;
+    }
+
     private Write supplier(int id, RandomGenerator random) {
-        int rank = id < suppliers ? (int) (id * SHUFFLE_PRIME % suppliers) : id;
+        int rank = rank(id);
         String country = country(random);
         double rating = rating(random);
         if (rank >= ordinarySuppliers && rank < suppliers) {
@@ -132,7 +171,7 @@ public final class Dataset {
         return Write.of(
                 Table.SUPPLIERS,
                 id,
-                supplierDomain(rank),
+                spelled(supplierDomain(rank)),
                 phrase(2, 3, random),
                 country,
                 rating,
@@ -142,32 +181,39 @@ public final class Dataset {
     }
 
     /** One rank in 200 has no domain, and one in 100 borrows that of a distant rank, so that 2% share theirs. */
-    private String supplierDomain(int rank) {
+    private int supplierDomain(int rank) {
         if (rank < ordinarySuppliers && rank % 200 == 199) {
-            return null;
+            return NO_DOMAIN;
         }
         if (rank < ordinarySuppliers && rank % 100 == 50) {
-            return ownDomain((rank + ordinarySuppliers / 200 * 100 + 25) % ordinarySuppliers);
+            return (rank + ordinarySuppliers / 200 * 100 + 25) % ordinarySuppliers;
         }
-        return ownDomain(rank);
+        return rank;
+    }
+
+    private String spelled(int domain) {
+        if (domain == NO_DOMAIN) {
+            return null;
+        }
+        return domain < 0 ? "unknown-" + (NO_DOMAIN - 1 - domain) + ".org" : ownDomain(domain);
     }
 
     /** 12 to 40 characters. The last letters before the dot spell the rank, so no two are alike by chance. */
     private String ownDomain(int rank) {
         RandomGenerator random = random(Purpose.DOMAIN, rank);
-        StringBuilder domain = letters(random.nextInt(8, 37) - RANK_LETTERS, random);
-        for (int i = 0, rest = rank; i < RANK_LETTERS; i++, rest /= 26) {
-            domain.append((char) ('a' + rest % 26));
+        StringBuilder domain = letters(random.nextInt(8, 37) - rankLetters, random);
+        for (int i = 0, rest = rank; i < rankLetters; i++, rest /= LETTERS) {
+            domain.append((char) ('a' + rest % LETTERS));
         }
-        return domain.append(".com").toString();
+        return domain.append(SUPPLIER_ENDING).toString();
     }
 
-    private static Write buyer(int id, RandomGenerator random) {
-        return Write.of(Table.BUYERS, id, (long) id, Terms.any(Terms.REGIONS, random), Terms.any(Terms.TIERS, random));
+    private static Write buyer(long id, RandomGenerator random) {
+        return Write.of(Table.BUYERS, id, id, Terms.any(Terms.REGIONS, random), Terms.any(Terms.TIERS, random));
     }
 
     String anyDomain(RandomGenerator random) {
-        return supplierDomain(random.nextInt(suppliers));
+        return spelled(supplierDomain(random.nextInt(suppliers)));
     }
 
     long buyerId(RandomGenerator random) {
@@ -197,7 +243,7 @@ public final class Dataset {
     private static StringBuilder letters(int count, RandomGenerator random) {
         var letters = new StringBuilder(40);
         for (int i = 0; i < count; i++) {
-            letters.append((char) ('a' + random.nextInt(26)));
+            letters.append((char) ('a' + random.nextInt(LETTERS)));
         }
         return letters;
     }
@@ -211,9 +257,9 @@ public final class Dataset {
         return new Weighted(shares);
     }
 
-    private RandomGenerator random(Purpose purpose, int id) {
+    private RandomGenerator random(Purpose purpose, long id) {
         // Scrambled twice, or neighbouring seeds would give the same documents under shifted ids.
-        long start = new SplittableRandom(seed).nextLong() + ((long) purpose.stream << Integer.SIZE) + id;
+        long start = scrambledSeed + ((long) purpose.stream << Integer.SIZE) + id;
         return new SplittableRandom(new SplittableRandom(start).nextLong());
     }
 }

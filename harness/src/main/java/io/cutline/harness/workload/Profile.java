@@ -1,33 +1,46 @@
 package io.cutline.harness.workload;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.io.Serializable;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 
-/** The sizes at which the workload runs. */
-public enum Profile {
-    SMALL(200_000, 24, 3_000, 8, 1_000, 2),
-    STANDARD(4_000_000, 480, 60_000, 64, 20_000, 8),
-    LARGE(40_000_000, 480, 600_000, 64, 200_000, 8),
-    EXPLOSION(20_000_000, 480, 6_000_000, 64, 0, 0),
-    SLICE(33_000_000, 4, 3_750_000, 4, 0, 0);
+/** A size at which the workload runs. */
+public record Profile(
+        String name, long orders, int orderShards, int suppliers, int supplierShards, int buyers, int buyerShards)
+        implements Serializable {
+    public static final Profile SMALL = new Profile("small", 200_000, 24, 3_000, 8, 1_000, 2);
+    public static final Profile STANDARD = new Profile("standard", 4_000_000, 480, 60_000, 64, 20_000, 8);
+    public static final Profile LARGE = new Profile("large", 40_000_000, 480, 600_000, 64, 200_000, 8);
+    public static final Profile EXPLOSION = new Profile("explosion", 20_000_000, 480, 6_000_000, 64, 0, 0);
+    public static final Profile SLICE = new Profile("slice", 33_000_000, 4, 3_750_000, 4, 0, 0);
+    public static final Profile FULL = full(480);
 
     private static final int ORDERS_PER_BUYER = 200;
 
-    private final int orders;
-    private final int orderShards;
-    private final int suppliers;
-    private final int supplierShards;
-    private final int buyers;
-    private final int buyerShards;
+    /** So many of Harborline's 480 shards of orders, with all its suppliers and buyers. */
+    public static Profile full(int orderShards) {
+        if (orderShards < 1 || orderShards > 480) {
+            throw new IllegalArgumentException("expected 1 to 480 shards of orders, not " + orderShards);
+        }
+        return new Profile("full", 8_333_333L * orderShards, orderShards, 60_000_000, 64, 20_000_000, 8);
+    }
 
-    Profile(int orders, int orderShards, int suppliers, int supplierShards, int buyers, int buyerShards) {
-        this.orders = orders;
-        this.orderShards = orderShards;
-        this.suppliers = suppliers;
-        this.supplierShards = supplierShards;
-        this.buyers = buyers;
-        this.buyerShards = buyerShards;
+    /** Reads what {@link #toString} gives. */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static Profile parse(String text) {
+        if (text.startsWith("full/")) {
+            return full(Integer.parseInt(text.substring(text.indexOf('/') + 1)));
+        }
+        return Stream.of(SMALL, STANDARD, LARGE, EXPLOSION, SLICE, FULL)
+                .filter(profile -> profile.name.equalsIgnoreCase(text))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("there is no profile " + text));
+    }
+
+    public boolean isFull() {
+        return name.equals(FULL.name);
     }
 
     public List<Table> tables() {
@@ -35,7 +48,7 @@ public enum Profile {
     }
 
     /** How many documents are loaded; their ids count from 0. */
-    public int documents(Table table) {
+    public long documents(Table table) {
         return switch (table) {
             case ORDERS -> orders;
             case SUPPLIERS -> suppliers;
@@ -44,7 +57,7 @@ public enum Profile {
     }
 
     public long documents() {
-        return (long) orders + suppliers + buyers;
+        return orders + suppliers + buyers;
     }
 
     public int shards(Table table) {
@@ -57,11 +70,12 @@ public enum Profile {
 
     /** Orders name buyers even where the profile has no index of them. */
     int buyerIds() {
-        return orders / ORDERS_PER_BUYER;
+        return buyers > 0 ? buyers : Math.toIntExact(orders / ORDERS_PER_BUYER);
     }
 
+    @JsonValue
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT);
+        return isFull() ? name + "/" + orderShards : name;
     }
 }

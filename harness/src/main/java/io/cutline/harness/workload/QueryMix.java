@@ -46,8 +46,9 @@ public final class QueryMix {
                 this, Stream.generate(() -> draw(random)).limit(queries).toList());
     }
 
+    /** An export of {@code full} has up to 132 million rows, so it is run alone. */
     private static Map<QueryKind, Double> sharesOf(Profile profile) {
-        if (profile == Profile.EXPLOSION) {
+        if (profile.equals(Profile.EXPLOSION)) {
             return Map.of(QueryKind.AGGREGATE, 80.0, QueryKind.EXPORT, 20.0);
         }
         return Map.of(
@@ -58,7 +59,7 @@ public final class QueryMix {
                 QueryKind.SEARCH, 8.0,
                 QueryKind.THREEWAY, profile.tables().contains(Table.BUYERS) ? 5.0 : 0,
                 QueryKind.IDLE, 1.9,
-                QueryKind.EXPORT, 0.1);
+                QueryKind.EXPORT, profile.isFull() ? 0 : 0.1);
     }
 
     public Query draw(RandomGenerator random) {

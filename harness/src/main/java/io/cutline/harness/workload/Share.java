@@ -19,20 +19,20 @@ public record Share(int index, int of) {
         return new Share(Integer.parseInt(text.substring(0, slash)), Integer.parseInt(text.substring(slash + 1)));
     }
 
-    boolean owns(int id) {
+    public boolean owns(long id) {
         return id % of == index;
     }
 
     /** This share's ids, numbered densely, are its slots. */
-    int slot(int id) {
+    long slot(long id) {
         return id / of;
     }
 
-    int id(int slot) {
+    long id(long slot) {
         return slot * of + index;
     }
 
-    int slotsBelow(int id) {
+    long slotsBelow(long id) {
         return Math.ceilDiv(id - index, of);
     }
 }

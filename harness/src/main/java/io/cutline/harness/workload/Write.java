@@ -10,13 +10,13 @@ import java.util.List;
  * @param values one for each of the table's fields, null where missing, dates in milliseconds; none for a delete.
  *     No string needs escaping in JSON or CSV.
  */
-public record Write(Table table, int id, List<Object> values) {
+public record Write(Table table, long id, List<Object> values) {
 
-    static Write of(Table table, int id, Object... values) {
+    static Write of(Table table, long id, Object... values) {
         return new Write(table, id, Arrays.asList(values));
     }
 
-    public static Write delete(Table table, int id) {
+    public static Write delete(Table table, long id) {
         return new Write(table, id, List.of());
     }
 

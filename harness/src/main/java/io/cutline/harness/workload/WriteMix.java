@@ -1,10 +1,12 @@
 package io.cutline.harness.workload;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Draws writes: 35% new orders, 25% order updates, 35% order deletes, 5% supplier changes. Thread-safe.
@@ -22,13 +24,15 @@ public final class WriteMix {
     private final Dataset data;
     private final Share share;
     private final RandomGenerator random;
-    private final int recentSlots;
-    private final int supplierSlots;
-    private final BitSet deletedOrders = new BitSet();
-    private final BitSet busyOrders = new BitSet();
-    private final BitSet busySuppliers = new BitSet();
-    private int oldestOrder;
-    private int nextOrder;
+    private final long recentSlots;
+    private final long supplierSlots;
+    /** Of slots, as unsigned numbers. It grows with the deletes, and not with the orders. */
+    private final RoaringBitmap deletedOrders = new RoaringBitmap();
+
+    private final Set<Long> busyOrders = new HashSet<>();
+    private final Set<Long> busySuppliers = new HashSet<>();
+    private long oldestOrder;
+    private long nextOrder;
 
     public WriteMix(Dataset data, Share share, RandomGenerator random) {
         this.data = data;
@@ -40,21 +44,23 @@ public final class WriteMix {
     }
 
     /** Takes note of an order that an earlier run wrote. */
-    public synchronized void recall(int orderId, boolean deleted) {
+    public synchronized void recall(long orderId, boolean deleted) {
         if (share.owns(orderId)) {
             nextOrder = Math.max(nextOrder, share.slot(orderId) + 1);
             if (deleted) {
-                deletedOrders.set(share.slot(orderId));
+                deletedOrders.add((int) share.slot(orderId));
             }
         }
     }
 
     public synchronized List<Write> draw(int count) {
-        oldestOrder = deletedOrders.nextClearBit(oldestOrder);
+        while (isDeleted(oldestOrder)) {
+            oldestOrder++;
+        }
         List<Write> writes = new ArrayList<>(count);
         while (writes.size() < count) {
             draw().ifPresent(write -> {
-                busy(write).set(share.slot(write.id()));
+                busy(write).add(share.slot(write.id()));
                 writes.add(write);
             });
         }
@@ -63,10 +69,10 @@ public final class WriteMix {
 
     /** Frees the id of a write that is known to be applied, or known not to be. */
     public synchronized void settled(Write write, boolean applied) {
-        int slot = share.slot(write.id());
-        busy(write).clear(slot);
+        long slot = share.slot(write.id());
+        busy(write).remove(slot);
         if (applied && write.isDelete() && write.table() == Table.ORDERS) {
-            deletedOrders.set(slot);
+            deletedOrders.add((int) slot);
         }
     }
 
@@ -76,20 +82,20 @@ public final class WriteMix {
             return Optional.of(data.document(Table.ORDERS, share.id(nextOrder++)));
         }
         if (lot < 0.60) {
-            int from = random.nextDouble() < 0.8 ? nextOrder - recentSlots : oldestOrder;
+            long from = random.nextDouble() < 0.8 ? nextOrder - recentSlots : oldestOrder;
             return liveOrder(from)
                     .map(id -> data.document(Table.ORDERS, id).with("status", Terms.any(Terms.STATUSES, random)));
         }
         if (lot < 0.95) {
             return liveOrder(oldestOrder).map(id -> Write.delete(Table.ORDERS, id));
         }
-        return Optional.of(supplierChange()).filter(write -> !busySuppliers.get(share.slot(write.id())));
+        return Optional.of(supplierChange()).filter(write -> !busySuppliers.contains(share.slot(write.id())));
     }
 
-    private Optional<Integer> liveOrder(int from) {
+    private Optional<Long> liveOrder(long from) {
         for (int i = 0; i < TRIES && from < nextOrder; i++) {
-            int slot = random.nextInt(from, nextOrder);
-            if (!deletedOrders.get(slot) && !busyOrders.get(slot)) {
+            long slot = random.nextLong(from, nextOrder);
+            if (!isDeleted(slot) && !busyOrders.contains(slot)) {
                 return Optional.of(share.id(slot));
             }
         }
@@ -98,10 +104,11 @@ public final class WriteMix {
 
     /** Each change starts from the supplier as loaded, so the data keeps its shape however long the writes go on. */
     private Write supplierChange() {
-        Write loaded = data.document(Table.SUPPLIERS, share.id(random.nextInt(supplierSlots)));
+        Write loaded = data.document(Table.SUPPLIERS, share.id(random.nextLong(supplierSlots)));
         return switch (random.nextInt(RARE_PART)) {
             case 0 ->
-                data.document(Table.SUPPLIERS, share.id(supplierSlots + random.nextInt(supplierSlots / RARE_PART + 1)));
+                data.document(
+                        Table.SUPPLIERS, share.id(supplierSlots + random.nextLong(supplierSlots / RARE_PART + 1)));
             case 1 -> Write.delete(Table.SUPPLIERS, loaded.id());
             case 2 -> loaded.with("domain", data.anyDomain(random));
             case 3, 4 -> loaded.with("country", Dataset.country(random));
@@ -109,7 +116,11 @@ public final class WriteMix {
         };
     }
 
-    private BitSet busy(Write write) {
+    private boolean isDeleted(long slot) {
+        return deletedOrders.contains((int) slot);
+    }
+
+    private Set<Long> busy(Write write) {
         return write.table() == Table.ORDERS ? busyOrders : busySuppliers;
     }
 }

@@ -13,11 +13,15 @@ import io.cutline.harness.workload.Write;
 import io.cutline.harness.workload.WriteMix;
 import io.cutline.tools.client.Json;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,32 +29,80 @@ import org.junit.jupiter.api.io.TempDir;
 class LoopsTest {
     private static final int WRITES = 20_000;
     private static final int CUTS = 6;
+    private static final int PARTS = 5;
+    private static final long SEED = ThreadLocalRandom.current().nextLong();
+    private static final Dataset DATA = new Dataset(Profile.SMALL, SEED);
+    private static final List<Answer> BY_SQL = new ArrayList<>();
 
-    @Test
-    void everyKindOfQueryEqualsItsSqlAtAnyCut(@TempDir Path logs) throws Exception {
-        long seed = ThreadLocalRandom.current().nextLong();
-        var random = new SplittableRandom(seed);
-        var data = new Dataset(Profile.SMALL, seed);
-        var mix = new WriteMix(data, Share.ALL, random);
+    @TempDir
+    static Path logs;
+
+    @BeforeAll
+    static void writeAndAskDuckDb() throws Exception {
+        var random = new SplittableRandom(SEED);
+        var mix = new WriteMix(DATA, Share.ALL, random);
         try (var log = new WriteLog(logs)) {
             for (int seqNo = 0; seqNo < WRITES; seqNo++) {
                 Write write = mix.draw(1).getFirst();
-                log.applied(write, write.id() % Profile.SMALL.shards(write.table()), seqNo);
+                // A history may be told of a write twice.
+                for (int times = seqNo % 100 == 0 ? 2 : 1; times > 0; times--) {
+                    log.applied(write, (int) (write.id() % Profile.SMALL.shards(write.table())), seqNo);
+                }
                 mix.settled(write, true);
             }
         }
-        try (var replay = new Replay(data, logs)) {
-            var loops = new Loops(replay);
+        try (var replay = new Replay(DATA, logs)) {
             for (int i = 0; i < CUTS; i++) {
                 String cut = anyCut(random);
                 for (QueryKind kind : QueryKind.values()) {
-                    Query query = new QueryMix(data).draw(kind, random);
-                    assertThat(loops.answer(query, cut))
-                            .as("seed %d: %s at %s", seed, query.inlined(), cut)
-                            .isEqualTo(replay.answer(query, cut));
+                    Query query = new QueryMix(DATA).draw(kind, random);
+                    BY_SQL.add(new Answer(query, cut, replay.answer(query, cut)));
                 }
             }
         }
+    }
+
+    @Test
+    void everyKindOfQueryEqualsItsSqlAtAnyCut() throws Exception {
+        var loops = new Loops(DATA, logs, Share.ALL, queries());
+        for (Answer answer : BY_SQL) {
+            assertThat(loops.answer(answer.query(), answer.seqNos()))
+                    .as("seed %d: %s at %s", SEED, answer.query().inlined(), answer.seqNos())
+                    .isEqualTo(answer.digest());
+        }
+    }
+
+    @Test
+    void partsThatEachSeeOnlyTheirOwnWritesPassTheRightAnswersAndNoOthers(@TempDir Path copies) throws Exception {
+        List<Path> folders = IntStream.range(0, PARTS)
+                .mapToObj(part -> copies.resolve("part" + part))
+                .toList();
+        new Parts(DATA, PARTS).divide(logs, folders);
+        List<List<Partial>> parts = new ArrayList<>();
+        for (int part = 0; part < PARTS; part++) {
+            var loops = new Loops(DATA, folders.get(part), new Share(part, PARTS), queries());
+            parts.add(BY_SQL.stream()
+                    .map(answer -> loops.partial(answer.query(), answer.seqNos()))
+                    .toList());
+        }
+        Verdict verdict = Partial.judge(BY_SQL, parts);
+        assertThat(verdict.wrong()).as("seed %d", SEED).isEmpty();
+        assertThat(verdict.checked()).isEqualTo(BY_SQL.size());
+
+        // Each query gets the digest of one that was asked at another cut, which now and then is the same.
+        List<Answer> swapped = new ArrayList<>();
+        for (int i = 0; i < BY_SQL.size(); i++) {
+            Answer other = BY_SQL.get((i + QueryKind.values().length) % BY_SQL.size());
+            swapped.add(new Answer(BY_SQL.get(i).query(), BY_SQL.get(i).seqNos(), other.digest()));
+        }
+        long changed =
+                swapped.stream().filter(answer -> !BY_SQL.contains(answer)).count();
+        assertThat(changed).isGreaterThan(BY_SQL.size() / 2);
+        assertThat(Partial.judge(swapped, parts).wrong()).as("seed %d", SEED).hasSize((int) changed);
+    }
+
+    private static List<Query> queries() {
+        return BY_SQL.stream().map(Answer::query).toList();
     }
 
     private static String anyCut(RandomGenerator random) {

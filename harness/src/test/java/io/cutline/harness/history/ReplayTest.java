@@ -65,6 +65,15 @@ class ReplayTest {
     }
 
     @Test
+    void totalsThatLackTheLastWriteAreFound() throws SQLException {
+        String sql = Totals.query(Table.ORDERS);
+        assertThat(new Totals(Map.of(Table.ORDERS, replay.answer(sql, false, cut(30, 5)))).faults(replay))
+                .isEmpty();
+        assertThat(new Totals(Map.of(Table.ORDERS, replay.answer(sql, false, cut(29, 5)))).faults(replay))
+                .hasSize(1);
+    }
+
+    @Test
     void aVersionIsVisibleFromItsOwnNumberUntilTheNext() throws SQLException {
         assertThat(replay.answer(QUERY, cut(9, 5)).rows()).isZero();
         assertThat(replay.answer(QUERY, cut(10, 4))).isEqualTo(digest(UNMATCHED));

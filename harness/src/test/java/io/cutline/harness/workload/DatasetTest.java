@@ -9,9 +9,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DatasetTest {
@@ -60,7 +61,7 @@ class DatasetTest {
     @Test
     void theExplosionHasExactlyTwoMillionKeysThatOwnThreePercentOfTheOrders() {
         var data = new Dataset(Profile.EXPLOSION, SEED);
-        Set<Object> keys = IntStream.range(0, Profile.EXPLOSION.documents(Table.SUPPLIERS))
+        Set<Object> keys = LongStream.range(0, Profile.EXPLOSION.documents(Table.SUPPLIERS))
                 .parallel()
                 .mapToObj(id -> data.document(Table.SUPPLIERS, id).values())
                 .filter(supplier -> supplier.get(2).equals("DE") && (double) supplier.get(3) >= 4)
@@ -73,8 +74,41 @@ class DatasetTest {
                 0.03);
     }
 
+    @Test
+    void theLastOfFourBillionOrdersAreTheNewestAndAllDomainsHaveTheirNumbers() {
+        var data = new Dataset(Profile.FULL, SEED);
+        List<JsonNode> orders = sources(data, Table.ORDERS, 20_011);
+        long yearAgo = Dataset.NOW_MILLIS - Duration.ofDays(365).toMillis();
+        assertShare(
+                orders.subList(orders.size() / 2, orders.size()),
+                o -> o.get("created_at").asLong() >= yearAgo,
+                1);
+        assertShare(orders, o -> o.get("created_at").asLong() >= yearAgo, 0.5);
+        for (Table table : List.of(Table.ORDERS, Table.SUPPLIERS)) {
+            long end = Profile.FULL.documents(table);
+            for (long id = end - 1_000; id < end + 1_000; id++) {
+                assertThat(data.domainNumber(
+                                (String) data.document(table, id).values().get(DOMAIN)))
+                        .isEqualTo(Math.max(-1, data.domainNumber(table, id)));
+            }
+        }
+    }
+
+    @Test
+    void ranksBeyondTheTableAreDrawnAsIfItHeldThem() {
+        int ranks = 1_000_000;
+        var zipf = new Zipf(ranks, 0.9);
+        Weighted table = Weighted.zipf(ranks, 0.9);
+        var one = new SplittableRandom(SEED);
+        var other = new SplittableRandom(SEED);
+        assertThat(LongStream.range(0, 100_000)
+                        .filter(_ -> zipf.draw(one) != table.draw(other))
+                        .count())
+                .isLessThan(10);
+    }
+
     private static List<JsonNode> sources(Dataset data, Table table, int step) {
-        return IntStream.range(0, data.profile().documents(table) / step)
+        return LongStream.range(0, data.profile().documents(table) / step)
                 .mapToObj(i -> Json.parse(data.document(table, i * step).source()))
                 .toList();
     }

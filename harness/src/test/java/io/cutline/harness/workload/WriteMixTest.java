@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WriteMixTest {
-    private static final int LOADED = Profile.SMALL.documents(Table.ORDERS);
+    private static final int LOADED = (int) Profile.SMALL.orders();
 
     private final Dataset data = new Dataset(Profile.SMALL, 1);
     private final SplittableRandom random = new SplittableRandom(1);
@@ -49,6 +49,12 @@ class WriteMixTest {
         assertThat(settledWrites(mix, 10))
                 .noneMatch(
                         write -> write.table() == Table.ORDERS && write.id() < LOADED + 1_000 && write.id() % 2 == 0);
+    }
+
+    @Test
+    void ordersPastTwoBillionAreWrittenToo() {
+        var mix = new WriteMix(new Dataset(Profile.FULL, 1), Share.ALL, random);
+        assertThat(settledWrites(mix, 10)).anyMatch(write -> write.isDelete() && write.id() > Integer.MAX_VALUE);
     }
 
     private static List<Write> settledWrites(WriteMix mix, int bulks) {

@@ -54,6 +54,7 @@ final class Domain {
         this.workspace = workspace;
         this.outerColumns = outerColumns;
         this.outerVariables = Terms.variables(outerColumns);
+<<<<<<< HEAD
         this.identity = Terms.identity(outerColumns);
         this.source = outer;
         this.valueInSource = identity;
@@ -70,6 +71,20 @@ final class Domain {
         this.valueInSource = rows.tag();
         this.whole = whole;
         whole.parts++;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        this.identity = new ArrayList<>(outerColumns);
+        // 0 equals -0, 1.0 equals 1.00 and a month equals 30 days, yet a subquery may give each a different answer.
+        Lists.filter(
+                        outerColumns,
+                        column ->
+                                Set.of(Type.DOUBLE, Type.NUMERIC, Type.INTERVAL).contains(column.type()))
+                .forEach(column -> identity.add(Exprs.call(Op.CAST, Type.TEXT, column)));
+=======
+        this.identity = new ArrayList<>(outerColumns);
+        // 0 equals -0, 1.0 equals 1.00 and a month equals 30 days, yet a subquery may give each a different answer.
+        Lists.filter(outerColumns, column -> column.type().hasSpellings())
+                .forEach(column -> identity.add(Exprs.call(Op.CAST, Type.TEXT, column)));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     Keyed run(Node subquery) {
@@ -201,6 +216,25 @@ final class Domain {
                 new Domain(whole, tagJoin(new Node.Gate(Node.oneRow(), reached).asJoin())).tagTree(input);
             case Node.Gate gate -> tagJoin(gate.asJoin());
             case Node.Union union -> tagUnion(union);
+            case Node.Expand expand ->
+                above(
+                        expand,
+                        in -> new Node.Expand(
+                                in.rows(), Lists.map(expand.calls(), call -> inside(call, in)), expand.results()));
+            case Node.Window window ->
+                above(
+                        window,
+                        in -> new Node.Window(
+                                in.rows(),
+                                Lists.concat(window.partition(), in.tag()),
+                                window.order(),
+                                window.calls(),
+                                window.results()));
+            case Node.Recursive recursive -> tagRecursive(recursive);
+            case Node.WorkTable rows -> {
+                List<Ref> tag = workspace.fresh(identity);
+                yield new Tagged(new Node.WorkTable(rows.id(), Lists.concat(rows.columns(), tag)), tag);
+            }
             case Node.Scan _, Node.Values _ -> throw new IllegalStateException("a leaf reads no variable");
         };
     }
@@ -257,12 +291,41 @@ final class Domain {
     }
 
     private Tagged tagUnion(Node.Union union) {
+<<<<<<< HEAD
         List<Node> arms = Lists.map(union.arms(), arm -> arm(arm, tag(arm)));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        List<Node> arms = Lists.map(union.arms(), arm -> {
+            Tagged tagged = tag(arm);
+            return workspace.project(tagged.rows(), Lists.concat(arm.columns(), tagged.tag()));
+        });
+=======
+        List<Node> arms = Lists.map(union.arms(), this::withTagLast);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         List<Ref> tag = workspace.fresh(identity);
         return new Tagged(new Node.Union(Lists.concat(union.columns(), tag), arms), tag);
     }
 
+<<<<<<< HEAD
     private Node arm(Node node, Tagged tagged) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** Each row carries its tag from round to round, so the rows of the last round count as correlated. */
+    private Tagged tagRecursive(Node.Recursive recursive) {
+        outerVariables.set(recursive.id());
+        List<Ref> tag = workspace.fresh(identity);
+        return new Tagged(
+                new Node.Recursive(
+                        recursive.id(),
+                        Lists.concat(recursive.columns(), tag),
+                        withTagLast(recursive.seed()),
+                        withTagLast(recursive.step()),
+                        recursive.dropsRepeats()),
+                tag);
+    }
+
+    private Node withTagLast(Node node) {
+        Tagged tagged = tag(node);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return workspace.project(tagged.rows(), Lists.concat(node.columns(), tagged.tag()));
     }
 

@@ -9,6 +9,7 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.WindowCall;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +32,10 @@ public sealed interface Node {
     default List<Node> inputs() {
         Effort.step();
         return switch (this) {
-            case Scan _, Values _ -> List.of();
+            case Scan _, Values _, WorkTable _ -> List.of();
+            case Expand expand -> List.of(expand.input());
+            case Window window -> List.of(window.input());
+            case Recursive recursive -> List.of(recursive.seed(), recursive.step());
             case Filter filter -> List.of(filter.input());
             case Project project -> List.of(project.input());
             case Join join -> List.of(join.left(), join.right());
@@ -45,7 +49,12 @@ public sealed interface Node {
     default Node withInputs(UnaryOperator<Node> change) {
         Effort.step();
         return switch (this) {
-            case Scan _, Values _ -> this;
+            case Scan _, Values _, WorkTable _ -> this;
+            case Expand(var input, var calls, var results) -> new Expand(change.apply(input), calls, results);
+            case Window(var input, var partition, var order, var calls, var results) ->
+                new Window(change.apply(input), partition, order, calls, results);
+            case Recursive(var id, var columns, var seed, var step, var distinct) ->
+                new Recursive(id, columns, change.apply(seed), change.apply(step), distinct);
             case Filter(var input, var condition) -> new Filter(change.apply(input), condition);
             case Project(var input, var columns, var values) -> new Project(change.apply(input), columns, values);
             case Join(var kind, var left, var right, var condition) ->
@@ -65,6 +74,7 @@ public sealed interface Node {
             case Filter filter -> List.of(filter.condition());
             case Project project -> project.values();
             case Join join -> List.of(join.condition());
+<<<<<<< HEAD
             case Scan _, Values _, Gate _, Aggregate _, Sort _, Union _ -> List.of();
         };
     }
@@ -90,6 +100,13 @@ public sealed interface Node {
             case MIN, MAX -> !call.type().hasSpellings();
             case SUM, AVG ->
                 call.type() != Type.DOUBLE && !(call.distinct() && call.type().hasSpellings());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            case Scan _, Values _, Aggregate _, Sort _, Union _ -> List.of();
+=======
+            case Expand expand -> expand.calls();
+            case WorkTable rows -> List.of(new Ref(rows.id(), Type.BOOLEAN));
+            case Scan _, Values _, Aggregate _, Sort _, Union _, Window _, Recursive _ -> List.of();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         };
     }
 
@@ -163,7 +180,7 @@ public sealed interface Node {
         }
 
         /** A result, read through an outer join that may have found no group: a count of no rows is 0. */
-        Expr resultOrEmpty(int call, Ref result) {
+        public Expr resultOrEmpty(int call, Ref result) {
             return calls.get(call).kind() == AggregateCall.Kind.COUNT
                     ? Exprs.call(Op.COALESCE, Type.BIGINT, result, new Expr.Literal(Type.BIGINT, 0L))
                     : result;
@@ -195,4 +212,26 @@ public sealed interface Node {
 
     /** UNION ALL. The arms' columns correspond by position. */
     record Union(List<Ref> columns, List<Node> arms) implements Node {}
+
+    record Expand(Node input, List<Expr> calls, List<Ref> results) implements Node {
+        @Override
+        public List<Ref> columns() {
+            return Lists.concat(input.columns(), results);
+        }
+    }
+
+    /** The order and the calls name their columns by variable. */
+    record Window(Node input, List<Ref> partition, List<SortKey> order, List<WindowCall> calls, List<Ref> results)
+            implements Node {
+        @Override
+        public List<Ref> columns() {
+            return Lists.concat(input.columns(), results);
+        }
+    }
+
+    /** The columns of the seed and the step correspond by position. */
+    record Recursive(int id, List<Ref> columns, Node seed, Node step, boolean dropsRepeats) implements Node {}
+
+    /** @param id a variable that nothing produces and that this counts as reading, so that a tree shows whether it holds one */
+    record WorkTable(int id, List<Ref> columns) implements Node {}
 }

@@ -29,6 +29,12 @@ public final class Terms {
         return !Exprs.anyMatch(expr, Ref.class::isInstance);
     }
 
+    /** Whether it is one of the four comparisons of order. */
+    public static boolean isInequality(Expr expr) {
+        return expr instanceof Expr.Call call
+                && (call.op() == Op.LT || call.op() == Op.LE || call.op() == Op.GT || call.op() == Op.GE);
+    }
+
     /** Whether a hash join can test it. */
     public static boolean isEquality(Expr expr) {
         return expr instanceof Expr.Call call && (call.op() == Op.EQ || call.op() == Op.NOT_DISTINCT);
@@ -53,10 +59,20 @@ public final class Terms {
 
     public static boolean isFragileStep(Expr.Call call) {
         return switch (call.op()) {
+<<<<<<< HEAD
             case DIVIDE, MODULO, DIV -> mayBeZero(call.arg(1));
             case ONLY_ROW, RAISE, FIT_NUMERIC, SQRT, LN, LOG, POWER, SUBSTR, MAKE_DATE -> true;
             case CAST, CAST_IN_ZONE ->
                 call.arg(0).type() == Type.TEXT || narrows(call.arg(0).type(), call.type());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            case DIVIDE, MODULO, DIV -> !isConstant(call.arg(1));
+            case ONLY_ROW, SQRT, LN, LOG, POWER, SUBSTR, MAKE_DATE -> true;
+            case CAST, CAST_IN_ZONE -> call.arg(0).type() == Type.TEXT;
+=======
+            case DIVIDE, MODULO, DIV -> !isConstant(call.arg(1));
+            case ONLY_ROW, SQRT, LN, LOG, POWER, SUBSTR, MAKE_DATE, PARSE_TIME, WIDTH_BUCKET, JSON_ARRAY_LENGTH -> true;
+            case CAST, CAST_IN_ZONE -> call.arg(0).type() == Type.TEXT;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             case TIMEZONE -> !isConstant(call.arg(0));
             default -> false;
         };

@@ -70,6 +70,11 @@ public final class Unnester {
 
     /** A join whose right side may read the left's columns. It cannot be FULL. */
     public static Node lateral(Workspace workspace, Kind kind, Node left, Node right) {
+        if (kind == Kind.INNER
+                && right instanceof Node.Expand expand
+                && expand.input().equals(Node.oneRow())) {
+            return new Node.Expand(left, expand.calls(), expand.results());
+        }
         return new Decorrelator(workspace, left).open(right).joinedTo(kind, left);
     }
 
@@ -176,13 +181,32 @@ public final class Unnester {
                 }
             }
             case null, default -> {
-                Expr value = value(condition);
+                Expr value = value(wanted ? unknownAsFalse(condition) : condition);
                 node = new Node.Filter(node, wanted ? value : Exprs.not(value));
             }
         }
     }
 
+<<<<<<< HEAD
     private List<Expr> join(Subquery subquery) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private Expr join(Subquery subquery) {
+=======
+    /** Where only truth counts, an IN need not find out whether it is false or NULL, which takes two more subqueries. */
+    private Expr unknownAsFalse(Expr condition) {
+        if (condition instanceof Expr.Call call && (call.op() == Op.OR || call.op() == Op.AND)) {
+            return new Expr.Call(call.op(), call.type(), Lists.map(call.args(), this::unknownAsFalse));
+        }
+        return workspace.subquery(condition).orElse(null) instanceof Subquery.Any any
+                        && any.comparisons().stream()
+                                .noneMatch(each -> workspace.hasSubquery(each) || Terms.isFragile(each))
+                        && !workspace.isFragile(any.rows())
+                ? workspace.standIn(new Subquery.Exists(any.rows().where(any.comparisons())))
+                : condition;
+    }
+
+    private Expr join(Subquery subquery) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return switch (subquery) {
             case Subquery.Scalar scalar -> onlyRow(gated(scalar.rows()));
             case Subquery.Exists(Node rows) -> List.of(exists(open(gated(presence(rows)))));
@@ -214,7 +238,11 @@ public final class Unnester {
         boolean fragile = rows.conditions().stream().anyMatch(Terms::isFragile);
         Keyed keyed = decorrelator(Terms.variables(rows.conditions()), fragile).keysOfMatches(rows);
         Ref count = workspace.fresh(Type.BIGINT);
-        Node.Aggregate counts = new Node.Aggregate(keyed.rows(), keyed.keys(), List.of(COUNT_ROWS), List.of(count));
+        // With no keys to count by, the first row settles it.
+        Node counted = keyed.keys().isEmpty()
+                ? new Node.Join(Kind.SEMI, Node.oneRow(), keyed.rows(), Expr.TRUE)
+                : keyed.rows();
+        Node.Aggregate counts = new Node.Aggregate(counted, keyed.keys(), List.of(COUNT_ROWS), List.of(count));
         joinGroups(counts, keyed);
         return Exprs.compare(Op.GT, counts.resultOrEmpty(0, count), new Expr.Literal(Type.BIGINT, 0L));
     }

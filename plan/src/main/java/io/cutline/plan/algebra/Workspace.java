@@ -34,14 +34,32 @@ public final class Workspace {
     private final Set<Node> pinned = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Instants instants = new Instants();
     private int variables;
+<<<<<<< HEAD
     private long outerReads;
 
     public Workspace(MemoryAccount memory) {
         this.memory = memory;
     }
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    private int literals;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     public Instants instants() {
         return instants;
+    }
+
+    /** Counts literals that the plan will hold although the statement does not spell them out. */
+    public void noteLiterals(int count) {
+        literals += count;
+        if (literals > MAX_VARIABLES) {
+            throw ErrorCode.TOO_COMPLEX.error(
+                    "the statement's grouping sets have more than ", MAX_VARIABLES, " columns in all");
+        }
+    }
+
+    public int literals() {
+        return literals;
     }
 
     public Ref fresh(Type type) {

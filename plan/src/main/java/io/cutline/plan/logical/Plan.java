@@ -6,8 +6,10 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.WindowCall;
 import io.cutline.core.wire.Tag;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -137,4 +139,52 @@ public sealed interface Plan {
             return inputs.getFirst().types();
         }
     }
+
+    /**
+     * Each row once for each value that some functions give for it. They go in step, and one that has ended gives NULL. The output is
+     * the input's columns, then a value of each call, and then the count of rows so far for this input row.
+     *
+     * @param calls each of a function that returns a set
+     */
+    @Tag(11)
+    record Expand(Plan input, List<Expr> calls) implements Plan {
+        @Override
+        public List<Type> types() {
+            return Stream.of(input.types().stream(), calls.stream().map(Expr::type), Stream.of(Type.BIGINT))
+                    .flatMap(types -> types)
+                    .toList();
+        }
+    }
+
+    /** The input's columns, then the calls' results. The output is in no order. */
+    @Tag(12)
+    record Window(
+            Plan input, List<Integer> partition, List<SortKey> order, List<WindowCall> calls, Optional<Cutoff> cutoff)
+            implements Plan {
+        /** Rows whose rank of this kind is above a BIGINT that refers to no column may be left out. All the calls are then ranks. */
+        public record Cutoff(WindowCall.Kind kind, Expr most) {}
+
+        @Override
+        public List<Type> types() {
+            return Stream.concat(input.types().stream(), calls.stream().map(WindowCall::type))
+                    .toList();
+        }
+    }
+
+    /**
+     * The rows of the seed, and of the step again and again, until it gives none.
+     *
+     * @param distinct whether a row that was given before is dropped
+     */
+    @Tag(13)
+    record Recursive(int id, Plan seed, Plan step, boolean distinct) implements Plan {
+        @Override
+        public List<Type> types() {
+            return seed.types();
+        }
+    }
+
+    /** Within the step of the {@link Recursive} that has this id, the rows that it gave last. */
+    @Tag(14)
+    record WorkTable(int id, List<Type> types) implements Plan {}
 }

@@ -1,15 +1,19 @@
 package io.cutline.plan.physical;
 
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.Evaluator;
 import io.cutline.core.expr.eval.Folding;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ScanSpec;
 import java.util.ArrayList;
@@ -24,6 +28,9 @@ import java.util.function.Function;
  */
 public record Binding(
         List<Expr.Literal> params, long nowMicros, Function<Expr.Subresult, Expr> subresults, MemoryAccount memory) {
+    /** A literal, its vector, and its places in the lists that are made of them. */
+    private static final int BYTES_PER_LITERAL = 128;
+
     public Binding(List<Expr.Literal> params, long nowMicros) {
         this(params, nowMicros, unknown -> unknown, MemoryAccount.small());
     }
@@ -31,7 +38,49 @@ public record Binding(
     public Expr bind(Expr expr) {
         return Exprs.rewrite(
                 Exprs.bind(expr, params, nowMicros),
-                node -> node instanceof Expr.Subresult result ? subresults.apply(result) : Folding.foldRoot(node));
+                node -> node instanceof Expr.Subresult result
+                        ? subresults.apply(result)
+                        : Folding.foldRoot(asList(node)));
+    }
+
+    /** Makes an IN list of {@code = ANY} of a constant array, so that shards look its values up, in batches if they are many. */
+    private Expr asList(Expr expr) {
+        if (!(expr instanceof Expr.Call call
+                        && call.op() == Op.ANY
+                        && call.arg(2).equals(new Expr.Literal(Type.TEXT, "=")))
+                || Exprs.anyMatch(call.arg(1), node -> node instanceof Expr.Ref || node instanceof Expr.Subresult)) {
+            return expr;
+        }
+        SqlArray array;
+        try {
+            array = (SqlArray) valueOf(call.arg(1));
+        } catch (CutlineException e) {
+            if (!e.code().isAboutValues()) {
+                throw e;
+            }
+            // The query fails only if some row gets there.
+            return expr;
+        }
+        if (array == null || array.size() == 0) {
+            return new Expr.Literal(Type.BOOLEAN, array == null ? null : false);
+        }
+        memory.add((long) BYTES_PER_LITERAL * array.size());
+        List<Expr> args = new ArrayList<>(List.of(call.arg(0)));
+        array.stream().forEach(element -> args.add(new Expr.Literal(call.arg(0).type(), element)));
+        return new Expr.Call(Op.IN, Type.BOOLEAN, args);
+    }
+
+    /** Binds the arguments only, since a set is no constant to fold. */
+    Step.Expand bind(Plan.Expand expand) {
+        return new Step.Expand(expand.calls().stream()
+                .map(Expr.Call.class::cast)
+                .map(call -> new Expr.Call(call.op(), call.type(), Lists.map(call.args(), this::bind)))
+                .toList());
+    }
+
+    /** The highest rank that is wanted, and at least 1. */
+    long bind(Plan.Window.Cutoff cutoff) {
+        return valueOf(cutoff.most()) instanceof Long most ? Math.max(1, most) : 1;
     }
 
     /** The scan without the conditions that await a subquery. */

@@ -14,10 +14,11 @@ import java.util.function.IntUnaryOperator;
  * outer or anti join whose rows decide what becomes of the other side's.
  *
  * @param driver the estimate for the table
+ * @param build gives the table's rows, with the key in {@code buildColumn}
  */
-record DynamicFilter(int column, int table, int key, Estimate driver) {
-    private DynamicFilter on(int other) {
-        return new DynamicFilter(other, table, key, driver);
+record DynamicFilter(int column, int table, int key, Estimate driver, Plan build, int buildColumn) {
+    DynamicFilter on(int other) {
+        return new DynamicFilter(other, table, key, driver, build, buildColumn);
     }
 
     /** @param inputColumn gives the input's column for one of the output, or -1 if it has none */
@@ -47,6 +48,15 @@ record DynamicFilter(int column, int table, int key, Estimate driver) {
 
     static List<DynamicFilter> through(Plan.GroupLimit limit, List<DynamicFilter> dynamicFilters) {
         return moved(dynamicFilters, column -> limit.groupBy().contains(column) ? column : -1);
+    }
+
+    static List<DynamicFilter> through(Plan.Window window, List<DynamicFilter> dynamicFilters) {
+        return moved(dynamicFilters, column -> window.partition().contains(column) ? column : -1);
+    }
+
+    static List<DynamicFilter> through(Plan.Expand expand, List<DynamicFilter> dynamicFilters) {
+        int width = expand.input().types().size();
+        return moved(dynamicFilters, column -> column < width ? column : -1);
     }
 
     static List<DynamicFilter> toLeft(Plan.Join join, List<DynamicFilter> dynamicFilters) {

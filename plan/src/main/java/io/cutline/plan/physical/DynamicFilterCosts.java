@@ -2,19 +2,8 @@ package io.cutline.plan.physical;
 
 import io.cutline.core.data.Column;
 
-/**
- * What each way of sending a table's keys adds to a query, in nanoseconds. The figures are fitted to the measurements in
- * {@code journal/key-explosion.md}, and only their ratios matter.
- */
+/** Compares the ways of sending a table's keys. */
 public final class DynamicFilterCosts {
-    private static final double EXACT_PER_KEY = 1500;
-    private static final double FILTER_FIXED = 2e6;
-    private static final double FILTER_PER_KEY = 550;
-    /** Nothing can be looked up by a filter, so every distinct term of every shard is tested against it. */
-    private static final double FILTER_PER_DOCUMENT = 2;
-
-    private static final double PER_ROW_RETURNED = 470;
-
     private DynamicFilterCosts() {}
 
     /**
@@ -27,7 +16,7 @@ public final class DynamicFilterCosts {
             return 0;
         }
         double documents = scan.estimate().map(Estimate::documents).orElse(0.0);
-        double filter = FILTER_FIXED + FILTER_PER_KEY * keys + FILTER_PER_DOCUMENT * documents;
-        return (EXACT_PER_KEY * keys - filter) / PER_ROW_RETURNED;
+        double filter = Costs.FILTER_FIXED + Costs.FILTER_PER_KEY * keys + Costs.FILTER_PER_DOCUMENT * documents;
+        return (Costs.PER_TABLE_ROW * keys - filter) / Costs.PER_RETURNED_ROW;
     }
 }

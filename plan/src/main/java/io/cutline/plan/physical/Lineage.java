@@ -73,7 +73,10 @@ record Lineage(Plan.Scan scan, List<Integer> columns, List<Partner> partners, Un
         boolean dropsUnmatched = join.kind() == Plan.Join.Kind.INNER || join.kind() == Plan.Join.Kind.SEMI;
         for (Plan.Join.Key key : join.keys()) {
             int output = columns.get(onLeft ? key.left() : key.right());
-            if (dropsUnmatched && output >= 0 && !key.nullsMatch()) {
+            if (dropsUnmatched
+                    && output >= 0
+                    && !key.nullsMatch()
+                    && !join.left().types().get(key.left()).isArray()) {
                 required.put(output, onLeft ? key.right() : key.left());
             }
         }

@@ -14,11 +14,25 @@ import java.util.stream.Stream;
  * its part of the table, pushes those keys, joins, and ends in a partial result, or in the joined rows themselves. No row moves
  * between tasks.
  *
- * @param table the table that is divided
+ * <p>A star join with a large table that is only looked up is divided by the shards of its input instead. Each task then fetches
+ * every table whole, and deals with so few workers that it can take their rows, or send them that table, without relays.
+ *
+ * @param table the table that is divided, or {@link #INPUT}
  * @param partial gives the partial result if it is run whole
  * @param merge the steps that make the pipeline's rows from the partial results of all tasks
  */
 public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge) {
+    public static final int INPUT = -1;
+
+    /** Empty unless the pipeline looks up a table, and then ends in something that has a partial form. */
+    public static Optional<PartitionedJoin> byInput(PhysicalPlan physicalPlan, Pipeline pipeline) {
+        List<Step> steps = pipeline.steps();
+        return StageSplit.before(steps, endOfRowByRow(physicalPlan, steps, 0))
+                .filter(_ -> pipeline.source() instanceof Pipeline.Scan)
+                .map(halves -> dividing(INPUT, physicalPlan, pipeline, halves))
+                .filter(join -> join.rows() > 0 && join.isSelfContained());
+    }
+
     /**
      * Empty unless dividing is sure to give the same rows, and likely to pay.
      *
@@ -41,15 +55,22 @@ public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge)
         if (!goesByTableRow(probe)) {
             return Optional.empty();
         }
-        int end = at + 1;
+        int end = endOfRowByRow(physicalPlan, steps, at + 1);
+        return (end == steps.size() ? Optional.of(new StageSplit(steps, List.of())) : StageSplit.before(steps, end))
+                .map(halves -> dividing(probe.table(), physicalPlan, pipeline, halves));
+    }
+
+    private static int endOfRowByRow(PhysicalPlan physicalPlan, List<Step> steps, int from) {
+        int end = from;
         while (end < steps.size() && goesByInputRow(steps.get(end)) && isRepeatable(physicalPlan, steps.get(end))) {
             end++;
         }
-        return (end == steps.size() ? Optional.of(new StageSplit(steps, List.of())) : StageSplit.before(steps, end))
-                .map(halves -> new PartitionedJoin(
-                        probe.table(),
-                        new PhysicalPlan(physicalPlan.tables(), new Pipeline(pipeline.source(), halves.onWorkers())),
-                        halves.onCoordinator()));
+        return end;
+    }
+
+    private static PartitionedJoin dividing(int table, PhysicalPlan plan, Pipeline pipeline, StageSplit halves) {
+        var partial = new PhysicalPlan(plan.tables(), new Pipeline(pipeline.source(), halves.onWorkers()));
+        return new PartitionedJoin(table, partial, halves.onCoordinator());
     }
 
     /** Whether every task can run it for itself and see the same rows, as it might not under a LIMIT. */
@@ -65,23 +86,25 @@ public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge)
         };
     }
 
-    /** The table's keys must filter the other side, and no keys may come from a join that the tasks do not run. */
+    /** The table's keys must filter the other side. */
     private boolean pays(long leastRows) {
-        if (!(partial.answer().source() instanceof Pipeline.Scan input)) {
-            return false;
-        }
-        Set<Integer> joined = StageSplit.tablesOf(partial.answer().steps());
-        List<Pipeline.Scan> others = joined.stream()
-                .filter(other -> other != table)
-                .map(other -> source(partial, other))
-                .toList();
-        return scan().keys().isEmpty()
-                && scan().extent().isEmpty()
+        return partial.answer().source() instanceof Pipeline.Scan input
+                && scan().keys().isEmpty()
                 && input.keys().stream().anyMatch(key -> key.table() == table)
-                && others.stream().allMatch(other -> rows(other) < leastRows)
-                && Stream.concat(Stream.of(input), others.stream())
-                        .flatMap(each -> each.keys().stream())
-                        .allMatch(key -> joined.contains(key.table()));
+                && joined().stream().allMatch(other -> other == table || rows(source(partial, other)) < leastRows)
+                && isSelfContained();
+    }
+
+    /** No keys may come from a join that the tasks do not run, and it must not be a task itself. */
+    private boolean isSelfContained() {
+        Set<Integer> joined = joined();
+        return Stream.concat(Stream.of(input()), joined.stream().map(number -> source(partial, number)))
+                .allMatch(each ->
+                        each.extent().isEmpty() && each.keys().stream().allMatch(key -> joined.contains(key.table())));
+    }
+
+    private Set<Integer> joined() {
+        return StageSplit.tablesOf(partial.answer().steps());
     }
 
     private static Pipeline.Scan source(PhysicalPlan physicalPlan, int table) {
@@ -100,20 +123,28 @@ public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge)
         return scan.estimate().map(Estimate::rows).orElse(0.0);
     }
 
-    /** The scan that fills the divided table. */
+    /** The scan that is divided. */
     public Pipeline.Scan scan() {
-        return source(partial, table);
+        return table == INPUT ? input() : source(partial, table);
     }
 
+    /** How many rows are divided: those of the table, or those that are looked up. */
     public double rows() {
-        return rows(scan());
+        if (table != INPUT) {
+            return rows(scan());
+        }
+        return (double) partial.answer().steps().stream()
+                .mapToLong(step -> step instanceof Step.Probe probe ? probe.lookups() : 0)
+                .max()
+                .orElse(0);
     }
 
     /**
      * Whether a task can give its rows in chunks: each stems from one row of the other side, and a filter can find those.
      */
     public boolean isResumable() {
-        return partial.answer().steps().stream().allMatch(PartitionedJoin::goesByInputRow)
+        return table != INPUT
+                && partial.answer().steps().stream().allMatch(PartitionedJoin::goesByInputRow)
                 && input().keys().stream()
                         .noneMatch(key ->
                                 input().spec().columns().get(key.column()).equals(Column.ID));
@@ -135,9 +166,12 @@ public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge)
         for (int number : StageSplit.tablesOf(partial.answer().steps())) {
             PhysicalPlan.Table whole = partial.tables().get(number);
             Pipeline pipeline = reading(whole.pipeline(), number == table ? Optional.of(shards) : Optional.empty());
-            tables.set(number, new PhysicalPlan.Table(pipeline, whole.types(), whole.keys(), whole.expectedRows()));
+            tables.set(
+                    number,
+                    new PhysicalPlan.Table(
+                            pipeline, whole.types(), whole.keys(), whole.expectedRows(), whole.concise()));
         }
-        return new PhysicalPlan(tables, reading(partial.answer(), rest));
+        return new PhysicalPlan(tables, reading(partial.answer(), table == INPUT ? Optional.of(shards) : rest));
     }
 
     private static Pipeline reading(Pipeline pipeline, Optional<Pipeline.Extent> extent) {

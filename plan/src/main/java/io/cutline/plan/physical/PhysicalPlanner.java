@@ -3,14 +3,17 @@ package io.cutline.plan.physical;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
-import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.WindowCall;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ScanSpec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -21,27 +24,44 @@ public final class PhysicalPlanner {
         /** Counts what a scan would match. */
         Estimate estimate(String index, ScanSpec scan);
 
-        /** At most this many values of a column, from one shard and about in the order in which they were written. */
-        Vector someValues(String index, Column column, int most);
+        /** @param documents about how many the index has */
+        ColumnStatistics statistics(String index, Column column, double documents);
+
+        /** Whether what is meant for many keys is to be done for any, as tests want. */
+        default boolean isForced() {
+            return false;
+        }
     }
 
     private final Binding binding;
     private final Estimates estimates;
     private final TopNPushdownPlanner topN;
+    private final JoinOrderPlanner order;
+    private final StarJoin star;
     private final List<PhysicalPlan.Table> tables = new ArrayList<>();
     private final List<Integer> sharedTables = new ArrayList<>();
 
-    private PhysicalPlanner(Binding binding, Counts counts, boolean alwaysFilter) {
+    /** By the id of the recursive query. */
+    private final Map<Integer, Integer> workTables = new HashMap<>();
+
+    private final Map<Integer, List<Plan>> bases = new HashMap<>();
+
+    PhysicalPlanner(Binding binding, Counts counts, Estimates estimates, boolean alwaysFilter) {
         this.binding = binding;
-        estimates = new Estimates(binding, counts);
+        this.estimates = estimates;
+        order = new JoinOrderPlanner(this, estimates, counts.isForced());
+        star = new StarJoin(estimates, counts.isForced());
         topN = new TopNPushdownPlanner(this, estimates, alwaysFilter);
     }
 
-    /** @param alwaysFilter whether keys are to travel as filters, whatever that costs */
-    public static PhysicalPlan plan(Plan plan, Binding binding, Counts counts, boolean alwaysFilter) {
-        PhysicalPlanner planner = new PhysicalPlanner(binding, counts, alwaysFilter);
-        Pipeline answer = planner.pipeline(plan, List.of());
-        return new PhysicalPlan(planner.tables, answer);
+    PhysicalPlan plan(Plan plan) {
+        Pipeline answer = pipeline(plan, List.of());
+        return new PhysicalPlan(tables, answer);
+    }
+
+    /** The plans that a table's estimate rests on, if it is the build side of a join. */
+    Optional<List<Plan>> basisOf(int table) {
+        return Optional.ofNullable(bases.get(table));
     }
 
     public static Estimate estimate(Plan plan, Binding binding, Counts counts) {
@@ -58,16 +78,20 @@ public final class PhysicalPlanner {
                 pipeline(project.input(), DynamicFilter.through(project, dynamicFilters))
                         .then(new Step.Project(
                                 project.columns().stream().map(binding::bind).toList()));
+            case Plan.Join join when order.isUnordered(join) -> order.pipeline(join, dynamicFilters);
             case Plan.Join join ->
-                JoinOrder.improve(join, estimates)
-                        .map(better -> pipeline(better, dynamicFilters))
-                        .orElseGet(() -> join(
-                                join,
-                                DynamicFilter.toLeft(join, dynamicFilters),
-                                DynamicFilter.toRight(join, dynamicFilters)));
+                join(join, DynamicFilter.toLeft(join, dynamicFilters), DynamicFilter.toRight(join, dynamicFilters));
             case Plan.Aggregate aggregate -> aggregate(aggregate, DynamicFilter.through(aggregate, dynamicFilters));
             case Plan.Sort sort -> topN.standingIn(sort).orElseGet(() -> sort(sort, dynamicFilters));
             case Plan.GroupLimit limit -> groupLimit(limit, DynamicFilter.through(limit, dynamicFilters));
+            case Plan.Expand expand ->
+                pipeline(expand.input(), DynamicFilter.through(expand, dynamicFilters))
+                        .then(binding.bind(expand));
+            case Plan.Window window ->
+                pipeline(window.input(), DynamicFilter.through(window, dynamicFilters))
+                        .then(windowSteps(window));
+            case Plan.Recursive recursive -> recursion(recursive);
+            case Plan.WorkTable rows -> new Pipeline(new Pipeline.Replay(workTables.get(rows.id())));
             case Plan.With with -> with(with);
             case Plan.Shared shared -> new Pipeline(new Pipeline.Replay(sharedTables.get(shared.id())));
             case Plan.UnionAll union ->
@@ -87,6 +111,7 @@ public final class PhysicalPlanner {
     }
 
     private Pipeline join(Plan.Join join, List<DynamicFilter> onLeft, List<DynamicFilter> onRight) {
+<<<<<<< HEAD
         Estimate left = estimates.of(join.left(), onLeft);
         Estimate right = estimates.of(join.right(), onRight);
         // The right side of such a join is read up to its first row, and without one the left must not run: it may
@@ -95,6 +120,21 @@ public final class PhysicalPlanner {
                 && join.keys().isEmpty()
                 && join.residual().equals(Expr.TRUE);
         boolean leftDrives = !gate && left.rows() < right.rows();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        Estimate left = estimates.of(join.left(), onLeft);
+        Estimate right = estimates.of(join.right(), onRight);
+        boolean leftDrives = left.rows() < right.rows();
+=======
+        JoinOrderPlanner.Sides sides = order.sides(join, onLeft, onRight);
+        Estimate left = sides.left();
+        Estimate right = sides.right();
+        boolean looksUpRight =
+                order.mayLookUp(join, join.right(), onRight) && star.looksUp(join, false, onLeft, left, right);
+        boolean looksUpLeft = !looksUpRight
+                && order.mayLookUp(join, join.left(), onLeft)
+                && star.looksUp(join, true, onRight, right, left);
+        boolean leftDrives = looksUpLeft || (!looksUpRight && sides.leftBuilds());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Expr residual = binding.bind(join.residual());
         List<BuildKey> tableKeys = join.keys().stream()
                 .map(key -> new BuildKey(leftDrives ? key.left() : key.right(), key.nullsMatch()))
@@ -104,35 +144,68 @@ public final class PhysicalPlanner {
                 .toList();
 
         Pipeline driving = leftDrives ? pipeline(join.left(), onLeft) : rightSide(join, residual, onRight);
-        int table = addTable(
-                driving,
-                (leftDrives ? join.left() : join.right()).types(),
-                tableKeys,
-                Math.min(left.rows(), right.rows()));
         List<Type> probeTypes = (leftDrives ? join.right() : join.left()).types();
-        Step.Probe probe = new Step.Probe(table, leftDrives, join.kind(), probeTypes, probeKeys, residual);
+        Step.Probe probe = new Step.Probe(tables.size(), leftDrives, join.kind(), probeTypes, probeKeys, residual);
+        double tableRows = (leftDrives ? left : right).rows();
+        boolean concise = star.suitsConciseTable(join, tableRows)
+                && !probe.tracksTable()
+                && (looksUpLeft || looksUpRight || probe.keepsUnmatchedInput());
+        int table = tables.size();
+        tables.add(new PhysicalPlan.Table(
+                driving, (leftDrives ? join.left() : join.right()).types(), tableKeys, tableRows, concise));
+        if (leftDrives == sides.leftBuilds()) {
+            bases.put(table, sides.basis());
+        }
+        if (looksUpLeft || looksUpRight) {
+            return (leftDrives ? pipeline(join.right(), onRight) : pipeline(join.left(), onLeft))
+                    .then(probe.asLookup((leftDrives ? right : left).rows()));
+        }
 
         List<DynamicFilter> dynamicFilters = new ArrayList<>(leftDrives ? onRight : onLeft);
         for (int key = 0; key < probeKeys.size() && !probe.keepsUnmatchedInput(); key++) {
-            dynamicFilters.add(new DynamicFilter(probeKeys.get(key), table, key, leftDrives ? left : right));
+            // A shard cannot look up whole arrays.
+            if (!probeTypes.get(probeKeys.get(key)).isArray()) {
+                var added = new DynamicFilter(
+                        probeKeys.get(key),
+                        table,
+                        key,
+                        leftDrives ? left : right,
+                        leftDrives ? join.left() : join.right(),
+                        tableKeys.get(key).column());
+                dynamicFilters.removeIf(older -> replaces(added, older, leftDrives ? onLeft : onRight));
+                dynamicFilters.add(added);
+            }
         }
         return (leftDrives ? rightSide(join, residual, dynamicFilters) : pipeline(join.left(), dynamicFilters))
                 .then(probe);
     }
 
-    /** A semi or anti join asks only whether a row exists, so repeats need not leave the workers. */
-    private Pipeline rightSide(Plan.Join join, Expr residual, List<DynamicFilter> dynamicFilters) {
-        Pipeline pipeline = pipeline(join.right(), dynamicFilters);
-        boolean existence = join.kind() == Plan.Join.Kind.SEMI || join.kind() == Plan.Join.Kind.ANTI;
-        if (!existence || !residual.equals(Expr.TRUE)) {
-            return pipeline;
-        }
-        return join.keys().isEmpty()
-                ? pipeline.then(new Step.Limit(0, 1))
-                : distinct(pipeline, join.right().types());
+    /** Whether the older filter has gone into the build side's own key, whose values then say all that it does. */
+    private boolean replaces(DynamicFilter added, DynamicFilter older, List<DynamicFilter> onBuild) {
+        return older.column() == added.column()
+                && onBuild.stream()
+                        .anyMatch(filter -> filter.table() == older.table()
+                                && filter.key() == older.key()
+                                && filter.column() == added.buildColumn())
+                && estimates.key(added.build(), added.buildColumn()).takesKeys();
     }
 
-    private static Pipeline distinct(Pipeline pipeline, List<Type> types) {
+    /** A semi or anti join asks only whether a row exists, so repeats need not leave the workers. */
+    private Pipeline rightSide(Plan.Join join, Expr residual, List<DynamicFilter> dynamicFilters) {
+        boolean existence = join.kind() == Plan.Join.Kind.SEMI || join.kind() == Plan.Join.Kind.ANTI;
+        if (!existence || !residual.equals(Expr.TRUE)) {
+            return pipeline(join.right(), dynamicFilters);
+        }
+        return join.keys().isEmpty()
+                ? pipeline(firstRow(join.right(), List.of()), List.of())
+                : distinct(pipeline(join.right(), dynamicFilters), join.right().types());
+    }
+
+    private static Plan firstRow(Plan input, List<SortKey> order) {
+        return new Plan.Sort(input, order, new Expr.Literal(Type.BIGINT, null), new Expr.Literal(Type.BIGINT, 1L));
+    }
+
+    static Pipeline distinct(Pipeline pipeline, List<Type> types) {
         List<Integer> all = IntStream.range(0, types.size()).boxed().toList();
         return all.isEmpty()
                 ? pipeline
@@ -143,21 +216,29 @@ public final class PhysicalPlanner {
         var whole = new Step.Aggregate(
                 Step.Aggregate.Phase.WHOLE, aggregate.input().types(), aggregate.groupBy(), aggregate.calls());
         if (aggregate.groupBy().isEmpty()
-                && aggregate.calls().size() == 1
-                && isExtreme(aggregate.calls().getFirst())) {
+                && (aggregate.calls().size() == 1 || (aggregate.calls().size() == 2 && isWholeIndex(aggregate.input())))
+                && aggregate.calls().stream().allMatch(PhysicalPlanner::isExtreme)) {
             // Scans and joins can stop early for the first row of an order.
-            AggregateCall call = aggregate.calls().getFirst();
-            SortKey order = new SortKey(call.args().getFirst(), call.kind() == AggregateCall.Kind.MAX, false);
-            Plan first = new Plan.Sort(
-                    aggregate.input(),
-                    List.of(order),
-                    new Expr.Literal(Type.BIGINT, null),
-                    new Expr.Literal(Type.BIGINT, 1L));
-            return pipeline(first, List.of()).then(whole);
+            List<Pipeline> firsts = Lists.map(aggregate.calls(), call -> {
+                SortKey order = new SortKey(call.args().getFirst(), call.kind() == AggregateCall.Kind.MAX, false);
+                return pipeline(firstRow(aggregate.input(), List.of(order)), List.of());
+            });
+            return firsts.size() == 1
+                    ? firsts.getFirst().then(whole)
+                    : new Pipeline(new Pipeline.Union(firsts), List.of(whole));
         }
-        boolean distinct = aggregate.calls().stream().anyMatch(AggregateCall::distinct);
-        return pipeline(aggregate.input(), dynamicFilters)
-                .then(distinct ? DistinctAggregate.inTwoSteps(whole) : List.of(whole));
+        if (aggregate.calls().stream().anyMatch(AggregateCall::distinct)) {
+            Plan read = aggregate.input() instanceof Plan.Project project ? project.input() : aggregate.input();
+            return DistinctAggregate.plan(
+                    whole,
+                    () -> pipeline(aggregate.input(), dynamicFilters),
+                    read instanceof Plan.Scan && dynamicFilters.isEmpty());
+        }
+        return pipeline(aggregate.input(), dynamicFilters).then(whole);
+    }
+
+    private static boolean isWholeIndex(Plan plan) {
+        return plan instanceof Plan.Scan scan && scan.filter().equals(Expr.TRUE);
     }
 
     private static boolean isExtreme(AggregateCall call) {
@@ -196,6 +277,28 @@ public final class PhysicalPlanner {
         return pipeline.then(new Step.GroupLimit(limit.groupBy(), binding.bind(limit.offset(), limit.limit())));
     }
 
+    private List<Step> windowSteps(Plan.Window window) {
+        List<Type> types = window.input().types();
+        List<SortKey> keys = Lists.concat(
+                Lists.map(window.partition(), column -> new SortKey(column, false, false)), window.order());
+        long most = window.cutoff().map(binding::bind).orElse(Step.ALL);
+        WindowCall.Kind limited = window.cutoff().map(Plan.Window.Cutoff::kind).orElse(WindowCall.Kind.ROW_NUMBER);
+        List<WindowCall.Kind> kinds = Lists.map(window.calls(), WindowCall::kind);
+        Step functions = kinds.stream().allMatch(WindowCall.Kind::isRank)
+                ? new Step.Rank(window.partition(), window.order(), kinds, limited, most)
+                : new Step.Window(types, window.partition(), window.order(), window.calls());
+        boolean isTopN = window.partition().isEmpty() && limited == WindowCall.Kind.ROW_NUMBER;
+        return keys.isEmpty()
+                ? List.of(functions)
+                : List.of(new Step.Sort(types, keys, isTopN ? most : Step.ALL), functions);
+    }
+
+    private Pipeline recursion(Plan.Recursive recursive) {
+        int table = addTable(pipeline(recursive.seed(), List.of()), recursive.types(), List.of(), 0);
+        workTables.put(recursive.id(), table);
+        return new Pipeline(new Pipeline.Recursion(table, pipeline(recursive.step(), List.of()), recursive.distinct()));
+    }
+
     private Pipeline with(Plan.With with) {
         for (Plan shared : with.shared()) {
             estimates.addShared(shared);
@@ -205,7 +308,7 @@ public final class PhysicalPlanner {
     }
 
     int addTable(Pipeline pipeline, List<Type> types, List<BuildKey> keys, double expectedRows) {
-        tables.add(new PhysicalPlan.Table(pipeline, types, keys, expectedRows));
+        tables.add(new PhysicalPlan.Table(pipeline, types, keys, expectedRows, false));
         return tables.size() - 1;
     }
 }

@@ -1,7 +1,10 @@
 package io.cutline.plan.physical;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
 import io.cutline.core.wire.Tag;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.ScanSpec;
 import java.util.List;
 import java.util.Optional;
@@ -9,7 +12,7 @@ import java.util.stream.Stream;
 
 /** Rows from a source, passed through steps. */
 public record Pipeline(Source source, List<Step> steps) {
-    public sealed interface Source permits Scan, Values, Union, Replay, TopNPushdown {}
+    public sealed interface Source permits Scan, Values, Union, Replay, TopNPushdown, Recursion {}
 
     /**
      * @param keys filters that may be left out, since the joins that they come from compare the real keys
@@ -43,11 +46,30 @@ public record Pipeline(Source source, List<Step> steps) {
     @Tag(3)
     public record Replay(int table) implements Source {}
 
+    /** As {@link Plan.Recursive}. The table's pipeline is the seed, and the step reads the last round's rows as that table. */
+    @Tag(10)
+    public record Recursion(int table, Pipeline step, boolean distinct) implements Source {}
+
     Pipeline(Source source) {
         this(source, List.of());
     }
 
+    /** Whether it is a scan that no join filters or follows. */
+    public boolean needsNoTable() {
+        return source instanceof Scan scan
+                && scan.keys().isEmpty()
+                && steps.stream().allMatch(StageSplit::isLocal);
+    }
+
+    /** A projection takes in one before it that only moves columns. */
     Pipeline then(Step step) {
+        if (step instanceof Step.Project(List<Expr> columns)
+                && !steps.isEmpty()
+                && steps.getLast() instanceof Step.Project(List<Expr> moved)
+                && moved.stream().allMatch(Expr.Ref.class::isInstance)) {
+            return new Pipeline(source, steps.subList(0, steps.size() - 1))
+                    .then(List.of(new Step.Project(Lists.map(columns, column -> Exprs.substitute(column, moved)))));
+        }
         return then(List.of(step));
     }
 

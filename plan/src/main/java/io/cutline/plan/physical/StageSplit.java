@@ -4,6 +4,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,11 +24,11 @@ public record StageSplit(List<Step> onWorkers, List<Step> onCoordinator) {
      * @param hasHotKey whether one row may meet very many of a table's, or a very wide one
      */
     public static StageSplit of(List<Step> steps, IntPredicate broadcastable, IntPredicate hasHotKey) {
-        int rowByRow = countWhile(steps, step -> isLocal(step) || isSendable(step, broadcastable));
+        int rowByRow = countWhile(steps, step -> isLocal(step) || isSendable(step, broadcastable) || unnests(step));
         return before(steps, rowByRow).orElseGet(() -> {
             int end = countWhile(steps, StageSplit::isLocal);
             for (int at = end; at < rowByRow; at++) {
-                boolean pays = dropsRows(steps, at) || (at == end && isLocal(steps.get(at)));
+                boolean pays = dropsRows(steps, at) || narrowsJoin(steps, at) || (at == end && isLocal(steps.get(at)));
                 if (pays && steps.subList(end, at + 1).stream().noneMatch(step -> multiplies(step, hasHotKey))) {
                     end = at + 1;
                 }
@@ -37,7 +38,13 @@ public record StageSplit(List<Step> onWorkers, List<Step> onCoordinator) {
     }
 
     private static boolean multiplies(Step step, IntPredicate hasHotKey) {
-        return step instanceof Step.Probe probe && probe.pairs() && hasHotKey.test(probe.table());
+        return step instanceof Step.Expand
+                || (step instanceof Step.Probe probe && probe.pairs() && hasHotKey.test(probe.table()));
+    }
+
+    /** An array has only so many elements, where a series can keep a worker busy without end. */
+    private static boolean unnests(Step step) {
+        return step instanceof Step.Expand expand && expand.calls().stream().allMatch(call -> call.op() == Op.UNNEST);
     }
 
     /** Whether a step drops rows that no filter by keys has dropped in the scan. */
@@ -46,12 +53,22 @@ public record StageSplit(List<Step> onWorkers, List<Step> onCoordinator) {
             case Step.Filter _ -> true;
             case Step.Probe probe when probe.keepsUnmatchedInput() -> !probe.pairs();
             case Step.Probe probe ->
-                !probe.residual().equals(Expr.TRUE)
+                probe.isLookup()
+                        || !probe.residual().equals(Expr.TRUE)
                         || (at > 0
                                 && steps.get(at - 1) instanceof Step.Project project
                                 && computes(project, probe.keys()));
             default -> false;
         };
+    }
+
+    /** Whether a step leaves fewer columns than the join before it was given. */
+    private static boolean narrowsJoin(List<Step> steps, int at) {
+        return at > 0
+                && steps.get(at) instanceof Step.Project project
+                && steps.get(at - 1) instanceof Step.Probe probe
+                && project.columns().stream().allMatch(column -> column.type().storage() != Type.Storage.OBJECT)
+                && project.columns().size() < probe.types().size();
     }
 
     private static boolean computes(Step.Project project, List<Integer> columns) {
@@ -88,9 +105,13 @@ public record StageSplit(List<Step> onWorkers, List<Step> onCoordinator) {
     }
 
     private static boolean makesText(Step step) {
-        return step instanceof Step.Project project
-                && project.columns().stream()
-                        .anyMatch(column -> column.type() == Type.TEXT && !(column instanceof Expr.Ref));
+        return step instanceof Step.Expand
+                || (step instanceof Step.Project project
+                        && project.columns().stream()
+                                .anyMatch(column -> (column.type() == Type.TEXT
+                                                || column.type() == Type.JSON
+                                                || column.type().isArray())
+                                        && !(column instanceof Expr.Ref)));
     }
 
     /** The tables that the workers need. */
@@ -109,7 +130,10 @@ public record StageSplit(List<Step> onWorkers, List<Step> onCoordinator) {
     }
 
     static boolean isLocal(Step step) {
-        return step instanceof Step.Filter || step instanceof Step.Project || step instanceof Step.Hash;
+        return step instanceof Step.Filter
+                || step instanceof Step.Project
+                || step instanceof Step.Hash
+                || step instanceof Step.LargestGroups;
     }
 
     private static boolean isSendable(Step step, IntPredicate broadcastable) {
@@ -131,6 +155,11 @@ public record StageSplit(List<Step> onWorkers, List<Step> onCoordinator) {
                         sort,
                         new Step.GroupLimit(
                                 each.groupBy(), new Step.Limit(0, each.limit().end()))));
+            // A row's rank in a share is at most its rank in the whole.
+            case Step.Sort sort
+            when steps.size() > 1 && steps.get(1) instanceof Step.Rank rank && rank.most() < Step.ALL ->
+                Optional.of(List.of(
+                        sort, new Step.Rank(rank.partition(), rank.order(), List.of(), rank.limited(), rank.most())));
             case Step.Limit limit when limit.end() < Step.ALL -> Optional.of(List.of(new Step.Limit(0, limit.end())));
             default -> Optional.empty();
         };

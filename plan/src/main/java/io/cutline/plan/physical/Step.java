@@ -4,6 +4,8 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.WindowCall;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.logical.Plan;
 import java.util.List;
@@ -23,11 +25,49 @@ public sealed interface Step {
     @Tag(2)
     record Hash() implements Step {}
 
-    /** Joins its input to a table. The output and the residual have the left's columns first, whichever side that is. */
+    /** Replaces a place among a table's distinct keys by that key. See {@link LateKey}. */
+    @Tag(20)
+    record KeyAtPlace(int table, int column) implements Step {}
+
+    /** Gives each place that one column has, once and in rising order, in which they pack into a few bits each. */
+    @Tag(value = 30, since = 1)
+    record DistinctPlaces(int column) implements Step {}
+
+    /**
+     * Joins its input to a table. The output and the residual have the left's columns first, whichever side that is.
+     *
+     * @param byPlace whether the input has places among the table's distinct keys instead of its key
+     * @param lookups a guess at the rows of the input if this {@link #isLookup}, and otherwise 0
+     */
     @Tag(3)
     record Probe(
-            int table, boolean tableIsLeft, Plan.Join.Kind kind, List<Type> types, List<Integer> keys, Expr residual)
+            int table,
+            boolean tableIsLeft,
+            Plan.Join.Kind kind,
+            List<Type> types,
+            List<Integer> keys,
+            Expr residual,
+            boolean byPlace,
+            @Added(tag = 0, skippable = true) long lookups)
             implements Step {
+        public Probe(
+                int table,
+                boolean tableIsLeft,
+                Plan.Join.Kind kind,
+                List<Type> types,
+                List<Integer> keys,
+                Expr residual) {
+            this(table, tableIsLeft, kind, types, keys, residual, false, 0);
+        }
+
+        /** Whether the table is large and filters no scan, so that only this step drops the rows that it lacks. */
+        public boolean isLookup() {
+            return lookups > 0;
+        }
+
+        Probe asLookup(double rows) {
+            return new Probe(table, tableIsLeft, kind, types, keys, residual, byPlace, Math.max(1, (long) rows));
+        }
 
         /** Whether the output depends on which of the table's rows matched, which only the whole input shows. */
         public boolean tracksTable() {
@@ -84,6 +124,19 @@ public sealed interface Step {
         }
     }
 
+    /**
+     * Bounds each key's sum over any share of the rows. It gives a key, a range and a double. The {@code keep} largest sums are
+     * given by how far they exceed a threshold, which no other sum does and which is never negative. The threshold itself is
+     * given under the key NULL, once for each range that has keys.
+     *
+     * @param sums one sum of integers, or count, by the first column
+     * @param nullsFirst whether a sum of NULL counts as infinite, or else as 0
+     * @param byPlace whether the keys are places, which fall in ranges as they do in key batches. Other keys are all in range 0
+     */
+    @Tag(21)
+    record LargestGroups(Aggregate sums, int keep, boolean nullsFirst, int placesInRange, boolean byPlace)
+            implements Step {}
+
     /** The first {@code keep} rows in order, or with no keys any rows. */
     @Tag(5)
     record Sort(List<Type> types, List<SortKey> keys, long keep) implements Step {}
@@ -99,4 +152,23 @@ public sealed interface Step {
     /** A {@link Limit} on each group. A group's rows must arrive together, and in order. */
     @Tag(7)
     record GroupLimit(List<Integer> groupBy, Limit limit) implements Step {}
+
+    /** As {@link Plan.Expand}. */
+    @Tag(8)
+    record Expand(List<Expr.Call> calls) implements Step {}
+
+    /** Adds a column for each call. A partition's rows must arrive together, and in order. */
+    @Tag(9)
+    record Window(List<Type> types, List<Integer> partition, List<SortKey> order, List<WindowCall> calls)
+            implements Step {}
+
+    /** A {@link Window} of ranks alone, which holds no rows. It drops those whose rank of the {@code limited} kind is above {@code most}. */
+    @Tag(10)
+    record Rank(
+            List<Integer> partition,
+            List<SortKey> order,
+            List<WindowCall.Kind> ranks,
+            WindowCall.Kind limited,
+            long most)
+            implements Step {}
 }

@@ -5,22 +5,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/**
- * Whether a {@link TopNPushdown} pays, and how long to make it. Costs are nanoseconds of CPU, and only their ratios matter. See
- * {@code journal/top-k.md}.
- */
+/** Whether a {@link TopNPushdown} pays, and how long to make it. See {@code journal/top-k.md}. */
 final class TopNPushdownCosts {
-    /** A row of a table goes to the coordinator and out again, and each worker looks up its key. */
-    private static final double PER_TABLE_ROW = 1500;
-
-    private static final double PER_CANDIDATE = 3000;
-    /** A top-N pushdown looks into every segment and memtable, where a short list of keys reads a few projections. */
-    private static final double PER_SHARD = 10_000;
-
-    private static final double PER_SKETCH = 700_000;
-    private static final double PER_SKETCHED_KEY = 100;
-    private static final double PER_BLOOM_FILTERED_ROW = 30;
-
     private static final int MOST_ROWS = 100_000;
     private static final int MOST_SKETCHED_KEYS = 2_000_000;
     private static final int SPARE_ROWS = 8;
@@ -48,7 +34,7 @@ final class TopNPushdownCosts {
         sortedRows = Math.max(1, sorted.rows());
         surviving = Math.min(1, estimates.of(input, List.of()).rows() / sortedRows);
         for (Lineage.Partner partner : lineage.partners()) {
-            wholeCost += PER_TABLE_ROW
+            wholeCost += Costs.PER_TABLE_ROW
                     * Math.min(
                             sortedRows, estimates.of(partner.plan(), List.of()).rows());
             partner.required()
@@ -79,7 +65,7 @@ final class TopNPushdownCosts {
 
     /** The number of keys at which sending them exactly costs as much as sifting does. */
     long leastKeys(Keys some) {
-        return (long) Math.sqrt(PER_BLOOM_FILTERED_ROW * (double) wanted * some.possible() / PER_TABLE_ROW);
+        return (long) Math.sqrt(Costs.PER_BLOOM_FILTERED_ROW * (double) wanted * some.possible() / Costs.PER_TABLE_ROW);
     }
 
     /** The cheapest first. Together they cost no more than the whole join, so wrong guesses at most double its cost. */
@@ -107,16 +93,16 @@ final class TopNPushdownCosts {
 
     private Priced price(boolean bloomFiltered, int growth) {
         double passing = 1;
-        double cost = PER_SHARD * shards;
+        double cost = Costs.PER_SHARD * shards;
         for (Keys some : bloomFiltered ? keys : List.<Keys>of()) {
             passing *= some.rows() / some.possible();
-            cost += PER_SKETCH + PER_SKETCHED_KEY * some.rows();
+            cost += Costs.PER_STAGE + Costs.PER_SKETCHED_KEY * some.rows();
         }
         // The less of the selecting that sketches do, the more depends on estimates and on an even spread of keys.
         double share = Math.min(1, surviving / passing);
         double rows = growth * ((double) wanted + SPARE_ROWS) * ((bloomFiltered ? 3.05 : 3.25) - 2 * share) / share;
-        cost += PER_CANDIDATE * (rows - (double) wanted)
-                + (bloomFiltered ? PER_BLOOM_FILTERED_ROW * rows / passing : 0);
+        cost += Costs.PER_CANDIDATE * (rows - (double) wanted)
+                + (bloomFiltered ? Costs.PER_BLOOM_FILTERED_ROW * rows / passing : 0);
         boolean useful = rows <= Math.min(MOST_ROWS, sortedRows * passing);
         return new Priced(
                 new TopNPushdown.Try(Math.clamp((long) rows, 1, MOST_ROWS), bloomFiltered),

@@ -1,9 +1,11 @@
 package io.cutline.plan.rewrite;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
@@ -18,6 +20,7 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /**
@@ -105,9 +108,18 @@ final class PredicatePushdown {
             }
             case Node.Values values ->
                 leaf(values, new Plan.Values(Lists.map(values.columns(), Ref::type), values.rows()), conditions);
+<<<<<<< HEAD
             case Node.Filter _ -> product(Product.of(node, sharing, copies), conditions);
             case Node.Join join
             when join.kind() == Kind.INNER -> product(Product.of(node, sharing, copies), conditions);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            case Node.Filter _ -> product(Product.of(node, sharing), conditions);
+            case Node.Join join when join.kind() == Kind.INNER -> product(Product.of(node, sharing), conditions);
+=======
+            case Node.Filter _ -> product(Product.of(node, conditions, sharing), conditions);
+            case Node.Join join
+            when join.kind() == Kind.INNER -> product(Product.of(node, conditions, sharing), conditions);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             case Node.Join join ->
                 join(
                         join.kind(),
@@ -121,6 +133,11 @@ final class PredicatePushdown {
             case Node.Aggregate aggregate -> aggregate(aggregate, conditions);
             case Node.Sort sort -> sort(sort, conditions);
             case Node.Union union -> union(union, conditions);
+            case Node.Expand expand -> expand(expand, conditions);
+            case Node.Window window -> window(window, conditions);
+            case Node.Recursive recursive -> recursive(recursive, conditions);
+            case Node.WorkTable rows ->
+                leaf(rows, new Plan.WorkTable(rows.id(), Lists.map(rows.columns(), Ref::type)), conditions);
         };
     }
 
@@ -143,8 +160,12 @@ final class PredicatePushdown {
     private Planned product(Product product, List<Expr> above) {
         Input joined = product.inJoinOrder().stream()
                 .map(this::input)
-                .reduce(PredicatePushdown::crossJoin)
+                .reduce((left, right) -> joinOf(Kind.INNER, left, right, List.of()))
                 .orElseThrow();
+        for (Node.Join later : product.leftJoins()) {
+            List<Expr> on = Exprs.conjuncts(Conditions.factored(later.condition()));
+            joined = joinOf(Kind.LEFT, joined, input(later.right()), on);
+        }
         List<Expr> conditions = Lists.concat(product.conditions(), above);
         if (product.constants().isEmpty()) {
             return joined.where().apply(conditions);
@@ -160,13 +181,19 @@ final class PredicatePushdown {
         return project(joined.where(), values, columns, conditions);
     }
 
-    private static Input crossJoin(Input left, Input right) {
+    private static Input joinOf(Kind kind, Input left, Input right, List<Expr> on) {
         BitSet both = (BitSet) left.variables().clone();
         both.or(right.variables());
+<<<<<<< HEAD
         return new Input(
                 both,
                 left.isDomain() || right.isDomain(),
                 conditions -> join(Kind.INNER, left, right, List.of(), conditions));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        return new Input(both, conditions -> join(Kind.INNER, left, right, List.of(), conditions));
+=======
+        return new Input(both, conditions -> join(kind, left, right, on, conditions));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /**
@@ -309,6 +336,63 @@ final class PredicatePushdown {
                 arms.size() == 1 ? arms.getFirst().plan() : new Plan.UnionAll(Lists.map(arms, Planned::plan)),
                 new ColumnLayout(union.columns()),
                 1 + arms.stream().mapToInt(Planned::depth).max().orElseThrow());
+    }
+
+    /** A row may give none, so a condition that can fail stays above. */
+    private Planned expand(Node.Expand expand, List<Expr> conditions) {
+        BitSet results = Terms.variables(expand.results());
+        Predicate<Expr> stays = condition -> Terms.reads(condition, results) || Terms.isFragile(condition);
+        Planned input = plan(expand.input(), Lists.filter(conditions, stays.negate()));
+        Plan plan = new Plan.Expand(input.plan(), Lists.map(expand.calls(), call -> byPosition(call, input.layout())));
+        return filter(
+                input.under(plan, Lists.concat(input.layout().columns(), expand.results())),
+                Lists.filter(conditions, stays));
+    }
+
+    /** A condition on the partition's columns alone keeps or drops whole partitions. Any other would change what the functions see. */
+    private Planned window(Node.Window window, List<Expr> conditions) {
+        BitSet varying = Terms.variables(window.columns());
+        varying.andNot(Terms.variables(
+                Lists.filter(window.partition(), column -> !column.type().hasSpellings())));
+        Predicate<Expr> stays = condition -> Terms.reads(condition, varying) || Terms.isFragile(condition);
+        Planned input = plan(window.input(), Lists.filter(conditions, stays.negate()));
+        Plan plan = new Plan.Window(
+                input.plan(),
+                input.layout().positions(window.partition()),
+                ColumnLayout.move(window.order(), input.layout()::position),
+                Lists.map(window.calls(), call -> call.moved(input.layout()::position)),
+                conditions.stream()
+                        .flatMap(condition -> cutoff(window, condition).stream())
+                        .findFirst());
+        return filter(
+                input.under(plan, Lists.concat(input.layout().columns(), window.results())),
+                Lists.filter(conditions, stays));
+    }
+
+    /** From a condition such as {@code rank <= 3}. */
+    private static Optional<Plan.Window.Cutoff> cutoff(Node.Window window, Expr condition) {
+        if (condition instanceof Expr.Call(Op op, Type _, List<Expr> args)
+                && (op == Op.LE || op == Op.LT || op == Op.EQ)
+                && window.results().contains(args.getFirst())
+                && window.calls().stream().allMatch(call -> call.kind().isRank())
+                && !Exprs.anyMatch(args.getLast(), node -> node instanceof Ref || node instanceof Expr.Subresult)
+                && !Exprs.canFail(args.getLast())) {
+            return Optional.of(new Plan.Window.Cutoff(
+                    window.calls()
+                            .get(window.results().indexOf(args.getFirst()))
+                            .kind(),
+                    args.getLast()));
+        }
+        return Optional.empty();
+    }
+
+    private Planned recursive(Node.Recursive recursive, List<Expr> conditions) {
+        Planned seed = inOrder(plan(recursive.seed(), List.of()), recursive.seed());
+        Planned step = inOrder(plan(recursive.step(), List.of()), recursive.step());
+        Plan plan = new Plan.Recursive(recursive.id(), seed.plan(), step.plan(), recursive.dropsRepeats());
+        return filter(
+                new Planned(plan, new ColumnLayout(recursive.columns()), 1 + Math.max(seed.depth(), step.depth())),
+                conditions);
     }
 
     /** The columns of a planned node, in the node's own order. */

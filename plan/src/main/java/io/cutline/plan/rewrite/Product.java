@@ -14,12 +14,37 @@ import java.util.stream.IntStream;
  * A nest of inner joins and filters, flattened: the rows of the product of some inputs that meet some conditions.
  *
  * @param constants further inputs, each of which is one row that can be found beforehand
+ * @param leftJoins that were written among the inner joins, and are to follow them in this order. Their left sides are among the inputs
  */
+<<<<<<< HEAD
 record Product(List<Node> inputs, List<Node> constants, List<Expr> conditions) {
     static Product of(Node node, Sharing sharing, Copies copies) {
         Product product = new Product(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+record Product(List<Node> inputs, List<Node> constants, List<Expr> conditions) {
+    static Product of(Node node, Sharing sharing) {
+        Product product = new Product(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+=======
+record Product(List<Node> inputs, List<Node> constants, List<Expr> conditions, List<Node.Join> leftJoins) {
+    private Product() {
+        this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    }
+
+    /** @param above further conditions on its rows */
+    static Product of(Node node, List<Expr> above, Sharing sharing) {
+        Product product = new Product();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         product.gather(node, sharing);
+<<<<<<< HEAD
         product.conditions.addAll(Conditions.implied(product.conditions, copies));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        product.conditions.addAll(Conditions.implied(product.conditions));
+=======
+        for (int i = 0; i < product.inputs.size() && product.inputs.size() > 1 && product.constants.isEmpty(); ) {
+            i += product.putOffLeftJoin(i, above, sharing) ? 0 : 1;
+        }
+        product.conditions.addAll(Conditions.implied(product.conditions));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         if (product.inputs.size() > 1) {
             List<Expr> given = List.copyOf(product.conditions);
             product.inputs.forEach(
@@ -30,23 +55,47 @@ record Product(List<Node> inputs, List<Node> constants, List<Expr> conditions) {
 
     /** Inner conditions come first, since an outer one may count on them as a guard. */
     private void gather(Node nest, Sharing sharing) {
-        for (Node input : nest.inputs()) {
-            boolean nests =
-                    input instanceof Node.Filter || (input instanceof Node.Join join && join.kind() == Kind.INNER);
-            if (nests && !sharing.isShared(input)) {
-                gather(input, sharing);
-            } else if (!inputs.isEmpty() && sharing.isConstant(input)) {
-                constants.add(input);
-            } else {
-                inputs.add(input);
-            }
-        }
+        nest.inputs().forEach(input -> add(input, sharing));
         conditions.addAll(Exprs.conjuncts(Conditions.factored(nest.expressions().getFirst())));
+    }
+
+    private void add(Node input, Sharing sharing) {
+        boolean nests = input instanceof Node.Filter || (input instanceof Node.Join join && join.kind() == Kind.INNER);
+        if (nests && !sharing.isShared(input)) {
+            gather(input, sharing);
+        } else if (!inputs.isEmpty() && sharing.isConstant(input)) {
+            constants.add(input);
+        } else {
+            inputs.add(input);
+        }
+    }
+
+    /**
+     * A left join whose right side no condition reads gives the same rows after the inner joins as among them. There it no longer
+     * stands between inputs that might better be joined first.
+     */
+    private boolean putOffLeftJoin(int position, List<Expr> above, Sharing sharing) {
+        if (!(inputs.get(position) instanceof Node.Join join) || join.kind() != Kind.LEFT || sharing.isShared(join)) {
+            return false;
+        }
+        BitSet right = Terms.variables(join.right().columns());
+        Product left = new Product();
+        left.add(join.left(), sharing);
+        if (!left.constants.isEmpty()
+                || Terms.variables(conditions).intersects(right)
+                || Terms.variables(above).intersects(right)) {
+            return false;
+        }
+        inputs.remove(position);
+        inputs.addAll(position, left.inputs);
+        conditions.addAll(0, left.conditions);
+        leftJoins.addFirst(join);
+        return true;
     }
 
     /**
      * The order as written, except that an input waits until an equality ties it to those before it. That avoids needless
-     * cross products. Sizes are not known here: the engine picks the build side of each join when it runs.
+     * cross products. Sizes are not known here: the engine orders the joins by cost when it runs.
      */
     List<Node> inJoinOrder() {
         List<Expr.Call> equalities = conditions.stream()

@@ -6,6 +6,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.WindowCall;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
@@ -116,6 +117,14 @@ final class Trimmer {
             case Plan.GroupLimit limit -> groupLimit(limit, wanted);
             case Plan.UnionAll union ->
                 new Trimmed(new Plan.UnionAll(Lists.map(union.inputs(), arm -> exactly(arm, wanted))), wanted);
+            case Plan.Expand expand -> expand(expand, wanted);
+            case Plan.Window window -> window(window, wanted);
+            case Plan.Recursive recursive ->
+                new Trimmed(
+                        new Plan.Recursive(
+                                recursive.id(), trim(recursive.seed()), trim(recursive.step()), recursive.distinct()),
+                        first(recursive.types().size()));
+            case Plan.WorkTable rows -> new Trimmed(rows, first(rows.types().size()));
             // Its other uses may want other columns.
             case Plan.Shared shared -> {
                 wanted.forEach(column -> wantedOfShared.add(new SharedColumn(shared.id(), column)));
@@ -188,6 +197,48 @@ final class Trimmer {
                 ColumnLayout.move(limit.keys(), input::at),
                 limit.offset(),
                 limit.limit()));
+    }
+
+    private static Trimmed expand(Plan.Expand expand, List<Integer> wanted) {
+        int width = expand.input().types().size();
+        Trimmed input = trim(expand.input(), plus(Lists.filter(wanted, column -> column < width), expand.calls()));
+        List<Integer> added = IntStream.rangeClosed(
+                        width, width + expand.calls().size())
+                .boxed()
+                .toList();
+        return widened(input, new Plan.Expand(input.plan(), Lists.map(expand.calls(), input::move)), added);
+    }
+
+    private static Trimmed window(Plan.Window window, List<Integer> wanted) {
+        int width = window.input().types().size();
+        List<Integer> results = Lists.filter(wanted, column -> column >= width);
+        if (results.isEmpty()) {
+            return trim(window.input(), wanted);
+        }
+        List<WindowCall> calls = Lists.map(results, column -> window.calls().get(column - width));
+        List<Integer> read = Lists.concat(window.partition(), Lists.map(window.order(), SortKey::column));
+        read.addAll(Lists.filter(wanted, column -> column < width));
+        calls.forEach(call -> read.addAll(call.columns()));
+        Trimmed input = trim(window.input(), read);
+        return widened(
+                input,
+                new Plan.Window(
+                        input.plan(),
+                        Lists.map(window.partition(), input::at),
+                        ColumnLayout.move(window.order(), input::at),
+                        Lists.map(calls, call -> call.moved(input::at)),
+                        window.cutoff()),
+                results);
+    }
+
+    /** An operator that gives the columns of its input, and then these of its own old ones. */
+    private static Trimmed widened(Trimmed input, Plan operator, List<Integer> added) {
+        Map<Integer, Integer> positions = new HashMap<>(input.positions());
+        int width = input.plan().types().size();
+        for (int i = 0; i < added.size(); i++) {
+            positions.put(added.get(i), width + i);
+        }
+        return new Trimmed(operator, positions);
     }
 
     /** These columns, then those that the expressions read. */

@@ -1,6 +1,7 @@
 package io.cutline.server.cli;
 
 import io.cutline.core.CutlineException;
+import io.cutline.server.Build;
 import io.cutline.server.rest.TimeValue;
 import io.cutline.shard.part.Crowding;
 import java.io.IOException;
@@ -12,11 +13,13 @@ import picocli.CommandLine.Option;
 /** The command line. */
 @Command(
         name = "cutline",
+        versionProvider = Build.class,
         description = "Exact SQL joins across sharded, continuously refreshing document indices.",
         subcommands = {ClusterCommand.class, NodeCommand.class, SecurityCommand.class, AdminCommand.class},
         footer = {
             "  demo     Starts a cluster with sample data, and runs the example join.",
             "  load     Loads an NDJSON or CSV file into an index.",
+            "  import   Copies an index from a running OpenSearch.",
             "  backup   Copies indices, at one cut, to a folder.",
             "  restore  Creates indices from a backup, and checks them.",
             "  bench    Runs the benchmark.",
@@ -31,6 +34,12 @@ public final class Main {
             scope = CommandLine.ScopeType.INHERIT,
             description = "Shows this help.")
     boolean help;
+
+    @Option(
+            names = {"-V", "--version"},
+            versionHelp = true,
+            description = "Shows the version, the commit, and the versions of what is sent and stored.")
+    boolean version;
 
     private Main() {}
 

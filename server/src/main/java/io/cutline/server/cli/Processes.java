@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -86,7 +87,17 @@ final class Processes {
     /** The node's process, if it runs. A pid may have passed to another program, so the command line must match too. */
     static Optional<ProcessHandle> find(Member node) {
         return ProcessHandle.of(node.pid())
-                .filter(process -> process.info().commandLine().orElse("").contains("--data=" + node.data() + " "));
+                .filter(process -> commandLine(process).contains("--data=" + node.data() + " "));
+    }
+
+    /** On Linux the JDK reads only the first 4 kB, which the class path alone can fill. */
+    private static String commandLine(ProcessHandle process) {
+        try {
+            byte[] arguments = Files.readAllBytes(Path.of("/proc/" + process.pid() + "/cmdline"));
+            return new String(arguments, StandardCharsets.UTF_8).replace('\0', ' ');
+        } catch (IOException _) {
+            return process.info().commandLine().orElse("");
+        }
     }
 
     /** Waits a little, since a process that has just been killed keeps its ports and locks while it dies. */

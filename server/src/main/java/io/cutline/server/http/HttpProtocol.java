@@ -3,11 +3,13 @@ package io.cutline.server.http;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
+import io.cutline.core.access.Rights;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import io.cutline.server.net.ClientGone;
 import io.cutline.server.net.Inboxes;
 import io.cutline.server.net.Protocol;
+import io.cutline.server.security.AuditLog;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.channel.ChannelHandler;
@@ -20,6 +22,13 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.Map;
+<<<<<<< HEAD
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+import java.util.concurrent.Future;
+=======
+import java.util.Optional;
+import java.util.concurrent.Future;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,16 +36,20 @@ import org.slf4j.LoggerFactory;
 /** Answers a connection's requests one after another, which keeps pipelined replies in order. */
 public final class HttpProtocol implements Protocol {
     private static final Logger LOG = LoggerFactory.getLogger(HttpProtocol.class);
+    private static final Caller STRANGER = new Caller("", () -> Rights.NONE);
 
     /** Enough for an ordinary head, so that a node that is full still answers requests that have no body. */
     private static final long FREE_HEAD_BYTES = 4 << 10;
 
     private final Router router;
     private final Authenticator authenticator;
+    private final AuditLog audit;
     private final Budget budget;
     private final MeterRegistry meters;
 
-    public HttpProtocol(Router router, Budget budget, MeterRegistry meters, Authenticator authenticator) {
+    public HttpProtocol(
+            Router router, Budget budget, MeterRegistry meters, Authenticator authenticator, AuditLog audit) {
+        this.audit = audit;
         this.authenticator = authenticator;
         this.router = router;
         this.budget = budget;
@@ -70,6 +83,7 @@ public final class HttpProtocol implements Protocol {
         while (goesOn) {
             goesOn = serve(client, (HttpRequest) client.receive(Client.FOREVER)) && !client.makesWay();
         }
+<<<<<<< HEAD
     }
 
     private boolean serve(Client client, HttpRequest head) {
@@ -81,11 +95,40 @@ public final class HttpProtocol implements Protocol {
             return open;
         } finally {
             ReferenceCountUtil.release(head);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        boolean open = true;
+        while (open) {
+            HttpRequest head = (HttpRequest) client.receive(Client.FOREVER);
+            Budget.Share memory = budget.newShare();
+            try (Body body = new Body(client, head, memory)) {
+                open = exchange(client, head, body, memory, loginDeadline) && body.isSkippable();
+            } finally {
+                ReferenceCountUtil.release(head);
+            }
+=======
+        Trail trail = new Trail(audit, client);
+        boolean open = true;
+        while (open) {
+            HttpRequest head = (HttpRequest) client.receive(Client.FOREVER);
+            Budget.Share memory = budget.newShare();
+            try (Body body = new Body(client, head, memory)) {
+                open = exchange(client, head, body, memory, trail, loginDeadline) && body.isSkippable();
+            } finally {
+                ReferenceCountUtil.release(head);
+            }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
     /** Answers one request, and says whether the connection can take another. */
+<<<<<<< HEAD
     private boolean exchange(Client client, HttpRequest head, Body body, Budget.Share memory) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private boolean exchange(Client client, HttpRequest head, Body body, Budget.Share memory, Future<?> loginDeadline) {
+=======
+    private boolean exchange(
+            Client client, HttpRequest head, Body body, Budget.Share memory, Trail trail, Future<?> loginDeadline) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Timer.Sample sample = Timer.start(meters);
         Response response = new Response(client, head, memory);
         String routeName = "none";
@@ -93,14 +136,30 @@ public final class HttpProtocol implements Protocol {
         try (memory) {
             Target target = target(head);
             pretty = !target.query().getOrDefault("pretty", "false").equals("false");
+<<<<<<< HEAD
             SameOrigin.require(head);
             Caller caller = authenticator.admit(head.headers(), client);
             client.loggedIn();
             Router.Route route = router.find(head.method().name(), target.segments());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            SameOrigin.require(head);
+            Caller caller = authenticator.admit(head.headers());
+            loginDeadline.cancel(false);
+            Router.Route route = router.find(head.method().name(), target.segments());
+=======
+            Optional<Router.Route> open = router.findForStrangers(head.method().name(), target.segments());
+            Caller caller = STRANGER;
+            if (open.isEmpty()) {
+                caller = trail.admit(authenticator, head, target);
+                loginDeadline.cancel(false);
+            }
+            Router.Route route = open.orElseGet(() -> router.find(head.method().name(), target.segments()));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             routeName = route.method() + " " + route.pattern();
 
             Map<String, String> params = route.bind(target);
             route.guard().check(caller, params);
+<<<<<<< HEAD
             if (route.sheddable()) {
                 client.requireTimely();
             }
@@ -117,6 +176,18 @@ public final class HttpProtocol implements Protocol {
                 request.requireNoBody();
             }
             response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            Request request = new Request(params, body.readWhole(), memory, client, caller, wantsPage(head));
+            response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
+=======
+            // A stranger gets none of the memory for bodies.
+            byte[] content = open.isEmpty() ? body.readWhole() : new byte[0];
+            Request request = new Request(params, content, memory, client, caller, wantsPage(head));
+            Reply reply = route.audited()
+                    ? Trail.change(route.endpoint(), request)
+                    : route.endpoint().answer(request);
+            response.send(reply, pretty, HttpUtil.isKeepAlive(head) && body.isSkippable());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         } catch (ClientGone gone) {
             throw gone;
         } catch (RuntimeException | StackOverflowError e) {

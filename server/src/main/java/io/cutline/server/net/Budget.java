@@ -83,6 +83,7 @@ public final class Budget {
         private long heldBytes;
         private long waitedNanos;
         private long waitingSinceNanos;
+        private boolean replying;
         private Runnable giveUpClient;
 
         private Share() {}
@@ -113,8 +114,15 @@ public final class Budget {
         public void send(Client to, Object message) {
             long bytes =
                     message instanceof ByteBufHolder piece ? piece.content().readableBytes() : 0;
+<<<<<<< HEAD
             // Some is earned in advance, since a socket takes its bytes in bursts of over a megabyte.
             waitedNanos = Math.max(-SLOW_NANOS, waitedNanos - FORGIVEN_NANOS_PER_BYTE * bytes);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+            // A slow upload is no reason to drop the reply to writes that have been applied.
+            waitedNanos = replying ? Math.max(0, waitedNanos - FORGIVEN_NANOS_PER_BYTE * bytes) : 0;
+            replying = true;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             boolean waits = to.isSending() && startWaiting(to::drop);
             try {
                 to.send(message);
@@ -175,6 +183,7 @@ public final class Budget {
         public void close() {
             pool.release(heldBytes);
             heldBytes = 0;
+            replying = false;
             waitedNanos = 0;
         }
     }

@@ -1,39 +1,63 @@
 package io.cutline.server.pg;
 
+<<<<<<< HEAD
 import io.cutline.core.cpu.Effort;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.core.ErrorCode;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.data.Batch;
-import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.CopyResult;
 import io.cutline.sql.Result;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** A result, and how far into it the client has read. */
 final class Cursor implements AutoCloseable {
+    /** Takes some rows of a batch. */
+    interface Reader {
+        void read(Batch batch, int from, int to);
+    }
+
     private static final Batch NO_ROWS = new Batch(0, List.of());
 
     private final Result result;
-    private final Formats formats;
     private Batch batch = NO_ROWS;
     private int position;
     private boolean ended;
+    private boolean failed;
 
+<<<<<<< HEAD
     /** If so, the result has the batch that the position is in. */
     private boolean suspended;
 
     Cursor(Result result, Formats formats) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    Cursor(Result result, Formats formats) {
+=======
+    Cursor(Result result) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.result = result;
-        this.formats = formats;
+    }
+
+    Result result() {
+        return result;
+    }
+
+    /** Whether a read has found that no row is left. */
+    boolean hasEnded() {
+        return ended;
     }
 
     /**
-     * Sends rows, and then the command's tag, or word that it stopped at the limit.
+     * Reads on, and says how many rows there were.
      *
      * @param checkpoint runs before each wait for rows, and may throw
      */
+<<<<<<< HEAD
     void send(Output out, long limit, Zone zone, Runnable checkpoint) {
         Effort.under(result::checkpoint, () -> sendRows(out, limit, zone, checkpoint));
     }
@@ -42,7 +66,19 @@ final class Cursor implements AutoCloseable {
         if (result instanceof CopyResult replica && !ended) {
             replica(replica, out, zone, checkpoint);
             return;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    void send(Output out, long limit, Zone zone, Runnable checkpoint) {
+        if (result instanceof CopyResult replica && !ended) {
+            replica(replica, out, zone, checkpoint);
+            return;
+=======
+    long read(long limit, Reader reader, Runnable checkpoint) {
+        if (failed) {
+            // The client cannot know which rows the failed read took.
+            throw ErrorCode.CANCELLED.error("this cursor has failed, and can only be closed");
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
+<<<<<<< HEAD
         if (suspended) {
             batch = result.next().orElseThrow();
             suspended = false;
@@ -53,35 +89,69 @@ final class Cursor implements AutoCloseable {
             out.dataRows(batch, position, position + count, formats, zone);
             position += count;
             sent += count;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        long sent = 0;
+        while (sent < limit && hasRows(checkpoint)) {
+            int count = (int) Math.min(batch.rows() - position, limit - sent);
+            out.dataRows(batch, position, position + count, formats, zone);
+            position += count;
+            sent += count;
+=======
+        long done = 0;
+        try {
+            while (done < limit && hasRows(checkpoint)) {
+                int count = (int) Math.min(batch.rows() - position, limit - done);
+                reader.read(batch, position, position + count);
+                position += count;
+                done += count;
+            }
+        } catch (RuntimeException e) {
+            failed = true;
+            close();
+            throw e;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
+<<<<<<< HEAD
         if (ended) {
             out.commandComplete(result.tag(sent));
         } else {
             result.unread(batch);
             batch = NO_ROWS;
             suspended = true;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        if (ended) {
+            out.commandComplete(result.tag(sent));
+        } else {
+=======
+        if (!ended) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             result.suspend();
-            out.signal(Output.Signal.PORTAL_SUSPENDED);
         }
+        return done;
     }
 
-    /** A replica cannot be suspended, so it has no limit. */
-    private void replica(CopyResult replica, Output out, Zone zone, Runnable checkpoint) {
-        out.copyOut(replica.names().size());
-        if (replica.format().header()) {
-            out.copyData(replica.format().line(replica.names()));
+    /** Sends all rows as the data of a COPY. */
+    long copy(CopyResult copy, Output out, Zone zone, Runnable checkpoint) {
+        out.copyOut(copy.names().size());
+        if (copy.format().header()) {
+            out.copyData(copy.format().line(copy.names()));
         }
-        long sent = 0;
-        for (; hasRows(checkpoint); position++, sent++) {
-            List<String> values = new ArrayList<>(batch.columns().size());
-            for (Vector column : batch.columns()) {
-                values.add(
-                        column.isNull(position) ? null : TextFormat.format(column.type(), column.get(position), zone));
-            }
-            out.copyData(replica.format().line(values));
-        }
+        long sent = read(
+                Long.MAX_VALUE,
+                (rows, from, to) -> {
+                    for (int row = from; row < to; row++) {
+                        out.copyData(copy.format().line(texts(rows, row, zone)));
+                    }
+                },
+                checkpoint);
         out.signal(Output.Signal.COPY_DONE);
-        out.commandComplete(result.tag(sent));
+        return sent;
+    }
+
+    private static List<String> texts(Batch rows, int row, Zone zone) {
+        return Lists.map(
+                rows.columns(),
+                column -> column.isNull(row) ? null : TextFormat.format(column.type(), column.get(row), zone));
     }
 
     @Override

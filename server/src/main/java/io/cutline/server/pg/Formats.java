@@ -5,6 +5,7 @@ import io.cutline.core.ErrorCode;
 /** Which values are binary. No codes mean all text, one code is for every value, and otherwise each has its own. */
 record Formats(boolean[] binary) {
     static final Formats TEXT = new Formats(new boolean[0]);
+    static final Formats BINARY = new Formats(new boolean[] {true});
 
     boolean isBinary(int position) {
         return binary.length > 0 && binary[binary.length == 1 ? 0 : position];

@@ -2,18 +2,26 @@ package io.cutline.server.pg;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Interval;
+import io.cutline.core.data.SqlArray;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.value.DigitCount;
+import io.cutline.core.expr.value.Numerics;
+import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Reads the values of a Bind message, boxed as {@link Type} describes. */
 final class Parameters {
     private Parameters() {}
 
-    static List<Object> read(Message bind, Statement statement, Zone zone) {
+    /** @param charge is told beforehand of each array, which takes many times its bytes */
+    static List<Object> read(Message bind, Statement statement, Zone zone, LongConsumer charge) {
         List<PgType> types = statement.wireTypes();
         Formats formats = bind.formats();
         int count = bind.uint16();
@@ -26,20 +34,30 @@ final class Parameters {
         DigitCount digits = new DigitCount();
         for (int i = 0; i < count; i++) {
             int length = bind.int32();
+            charge.accept(DigitCount.bytesToRead(types.get(i).type(), length));
             if (length == -1) {
                 values.add(null);
             } else if (formats.isBinary(i)) {
                 values.add(digits.add(fitting(types.get(i), binary(types.get(i), bind.bytes(length)))));
             } else {
+<<<<<<< HEAD
                 String text = Message.utf8(bind.bytes(length));
                 Object value =
                         fitting(types.get(i), statement.parse(i, types.get(i).type(), text, zone));
                 values.add(types.get(i) == PgType.FLOAT4 ? narrowed((Double) value, text) : digits.add(value));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                Object value = statement.parse(i, types.get(i).type(), Message.utf8(bind.bytes(length)), zone);
+                values.add(types.get(i) == PgType.FLOAT4 ? narrowed((Double) value) : digits.add(value));
+=======
+                Object value = statement.parse(i, types.get(i).type(), Message.utf8(bind.bytes(length)), zone);
+                values.add(digits.add(value));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
         }
         return values;
     }
 
+<<<<<<< HEAD
     /** Refuses what PostgreSQL would shorten or wrap round. */
     private static Object fitting(PgType type, Object value) {
         if (type == PgType.NAME && ((String) value).getBytes(StandardCharsets.UTF_8).length > 63) {
@@ -55,8 +73,43 @@ final class Parameters {
         float narrow = Double.isFinite(value) ? Float.parseFloat(text) : (float) value;
         if ((Float.isInfinite(narrow) && Double.isFinite(value)) || (narrow == 0 && value != 0)) {
             throw ErrorCode.OUT_OF_RANGE.error(value, " is out of range for type real");
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private static double narrowed(double value) {
+        float narrow = (float) value;
+        if (Float.isInfinite(narrow) && Double.isFinite(value)) {
+            throw ErrorCode.OUT_OF_RANGE.error(value, " is out of range for type real");
+=======
+    private static SqlArray array(Type type, ByteBuffer bytes) {
+        try {
+            int dimensions = bytes.getInt();
+            // Whether there is a NULL shows in the elements too.
+            bytes.getInt();
+            PgType element = PgType.declared(bytes.getInt())
+                    .filter(named -> named.type() == type)
+                    .orElseThrow(() -> ErrorCode.DATATYPE_MISMATCH.error(
+                            "the elements of a binary array are not of type ", type.sqlName()));
+            int size = dimensions == 0 ? 0 : bytes.getInt();
+
+            if (dimensions != 0 && (dimensions != 1 || (bytes.getInt() != 1 && size > 0))) {
+                throw ErrorCode.UNSUPPORTED.error(
+                        "an array of more than one dimension, or with explicit bounds, is not supported");
+            }
+            DigitCount.requireFewElements(size);
+            DigitCount digits = new DigitCount();
+            VectorBuilder elements = new VectorBuilder(type, 8);
+            for (int i = 0; i < size; i++) {
+                int length = bytes.getInt();
+                elements.add(length == -1 ? null : digits.add(binary(element, bytes.slice(bytes.position(), length))));
+                bytes.position(bytes.position() + Math.max(0, length));
+            }
+            if (size < 0 || bytes.hasRemaining()) {
+                throw new BufferUnderflowException();
+            }
+            return new SqlArray(elements.build());
+        } catch (BufferUnderflowException | IndexOutOfBoundsException _) {
+            throw ErrorCode.INVALID_BINARY.error("incorrect binary data format for an array");
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
-        return narrow;
     }
 
     private static Object binary(PgType type, ByteBuffer bytes) {
@@ -69,15 +122,17 @@ final class Parameters {
             case BOOL -> Boolean.valueOf(bytes.get() != 0);
             case INT2 -> Long.valueOf(bytes.getShort());
             case INT4 -> Long.valueOf(bytes.getInt());
-            case OID -> Long.valueOf(Integer.toUnsignedLong(bytes.getInt()));
+            case OID -> Long.valueOf(Numerics.checkRange(Integer.toUnsignedLong(bytes.getInt()), Type.OID));
             case INT8 -> Long.valueOf(bytes.getLong());
-            case FLOAT4 -> Double.valueOf(bytes.getFloat());
+            case FLOAT4 -> Float.valueOf(bytes.getFloat());
+            case JSON -> TextFormat.parse(Type.JSON, Message.utf8(bytes));
             case FLOAT8 -> Double.valueOf(bytes.getDouble());
             case NUMERIC -> BinaryNumeric.read(bytes);
             case TEXT, VARCHAR, BPCHAR, NAME -> Message.utf8(bytes);
             case DATE -> since1970(bytes.getInt(), PgType.EPOCH_DAYS, Integer.MAX_VALUE);
             case TIMESTAMP, TIMESTAMPTZ -> since1970(bytes.getLong(), PgType.EPOCH_MICROS, Long.MAX_VALUE);
             case INTERVAL -> new Interval(bytes.getInt(12), bytes.getInt(8), bytes.getLong(0));
+            default -> array(type.type().scalar(), bytes);
         };
     }
 

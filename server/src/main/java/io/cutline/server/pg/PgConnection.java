@@ -2,9 +2,12 @@ package io.cutline.server.pg;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.server.net.ClientGone;
 import io.cutline.server.pg.Output.Signal;
+import io.cutline.sql.CopyResult;
+import io.cutline.sql.CursorCommand;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import java.util.ArrayList;
@@ -126,9 +129,19 @@ final class PgConnection {
             Session.Status before = session.status();
             session.beginImplicit();
             Result result = results.next();
-            try (Cursor cursor = new Cursor(result, Formats.TEXT)) {
-                result.columns().ifPresent(columns -> out.rowDescription(columns, Formats.TEXT));
-                cursor.send(out, Long.MAX_VALUE, session.timeZone(), this::checkpoint);
+            if (result instanceof CursorCommand command) {
+                Formats formats = Formats.TEXT;
+                if (command instanceof CursorCommand.Fetch fetch && !fetch.move()) {
+                    Portal source = portals.get(fetch.name());
+                    formats = source.formats();
+                    source.columns().ifPresent(columns -> out.rowDescription(columns, source.formats()));
+                }
+                obey(command, formats, 0);
+            } else {
+                try (Cursor cursor = new Cursor(result)) {
+                    result.columns().ifPresent(columns -> out.rowDescription(columns, Formats.TEXT));
+                    send(cursor, Long.MAX_VALUE, Formats.TEXT);
+                }
             }
             closePortalsIfEnded(before);
         }
@@ -148,13 +161,28 @@ final class PgConnection {
 
     private void bind(Message message) {
         String name = message.string();
+<<<<<<< HEAD
         String statementName = message.string();
         Statement statement = statements.use(statementName);
         sql = statement.sql();
         List<Object> values = Parameters.read(message, statement, session.timeZone());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        Statement statement = recall(message.string());
+        List<Object> values = Parameters.read(message, statement, session.timeZone());
+=======
+        Statement statement = recall(message.string());
+        List<Object> values =
+                portals.charging(charge -> Parameters.read(message, statement, session.timeZone(), charge));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Formats formats = message.formats();
+<<<<<<< HEAD
         message.requireEnd();
         statement.columns().ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        statement.columns().ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
+=======
+        columnsOf(statement).ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         portals.add(
                 name,
                 new Portal(
@@ -164,38 +192,117 @@ final class PgConnection {
                                 .mapToLong(value -> BOX_BYTES + ObjectVector.widthOf(value))
                                 .sum(),
                         formats,
+<<<<<<< HEAD
                         session.hold(statementName)));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                        formats));
+=======
+                        session.subtransaction()));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         out.signal(Signal.BIND_COMPLETE);
     }
 
     private void describe(char kind, String name) {
         if (isPortal(kind)) {
             Portal portal = portals.get(name);
-            describeRows(portal.statement(), portal.formats());
+            describeRows(portal.statement().map(this::columnsOf).orElseGet(portal::columns), portal.formats());
         } else {
             Statement statement = statements.get(name);
             out.parameterDescription(statement.wireTypes());
-            describeRows(statement, Formats.TEXT);
+            describeRows(columnsOf(statement), Formats.TEXT);
         }
     }
 
-    private void describeRows(Statement statement, Formats formats) {
-        statement
-                .columns()
-                .ifPresentOrElse(columns -> out.rowDescription(columns, formats), () -> out.signal(Signal.NO_DATA));
+    /** A FETCH may be prepared before its cursor is declared, and has no columns until then. */
+    private Optional<List<Column>> columnsOf(Statement statement) {
+        return statement
+                .fetchesFrom()
+                .flatMap(portals::find)
+                .map(Portal::columns)
+                .orElseGet(statement::columns);
+    }
+
+    private void describeRows(Optional<List<Column>> described, Formats formats) {
+        described.ifPresentOrElse(columns -> out.rowDescription(columns, formats), () -> out.signal(Signal.NO_DATA));
     }
 
     private void execute(Portal portal, int maxRows) {
-        if (portal.statement().isEmpty()) {
+        if (portal.statement().filter(Statement::isEmpty).isPresent()) {
             out.signal(Signal.EMPTY_QUERY);
             return;
         }
-        sql = portal.statement().sql();
+        sql = portal.statement().map(Statement::sql).orElse("");
         Session.Status before = session.status();
         checkpoint();
+<<<<<<< HEAD
         session.beginImplicit();
         portal.cursor(session).send(out, maxRows > 0 ? maxRows : Long.MAX_VALUE, session.timeZone(), this::checkpoint);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        portal.cursor(session).send(out, maxRows > 0 ? maxRows : Long.MAX_VALUE, session.timeZone(), this::checkpoint);
+=======
+        if (portal.cursor(session).result() instanceof CursorCommand command) {
+            if (maxRows > 0
+                    && command instanceof CursorCommand.Fetch fetch
+                    && !fetch.move()
+                    && fetch.rows() > maxRows) {
+                throw ErrorCode.UNSUPPORTED.error(
+                        "a FETCH of more rows than its Execute message allows is not supported");
+            }
+            obey(portal.takeCommand(), portal.formats(), portal.valueBytes());
+        } else {
+            send(portal.cursor(session), maxRows > 0 ? maxRows : Long.MAX_VALUE, portal.formats());
+        }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         closePortalsIfEnded(before);
+    }
+
+    /** Sends rows, and then the command's tag, or word that it stopped at the limit. A COPY cannot stop. */
+    private void send(Cursor cursor, long limit, Formats formats) {
+        long sent = cursor.result() instanceof CopyResult copy && !cursor.hasEnded()
+                ? cursor.copy(copy, out, session.timeZone(), this::checkpoint)
+                : cursor.read(limit, sender(formats), this::checkpoint);
+        if (cursor.hasEnded()) {
+            out.commandComplete(cursor.result().tag(sent));
+        } else {
+            out.signal(Signal.PORTAL_SUSPENDED);
+        }
+    }
+
+    private Cursor.Reader sender(Formats formats) {
+        return (batch, from, to) -> out.dataRows(batch, from, to, formats, session.timeZone());
+    }
+
+    /** @param valueBytes what the command's parameters take */
+    private void obey(CursorCommand command, Formats formats, long valueBytes) {
+        long rows = 0;
+        switch (command) {
+            case CursorCommand.Declare declare -> {
+                try {
+                    portals.add(declare.name(), new Portal(declare, valueBytes, session.subtransaction()));
+                } catch (RuntimeException e) {
+                    declare.close();
+                    throw e;
+                }
+                declare.query().suspend();
+            }
+            case CursorCommand.Fetch fetch -> {
+                Portal source = portals.get(fetch.name());
+                formats.requireFor(
+                        source.columns()
+                                .orElseThrow(() -> ErrorCode.WRONG_OBJECT_TYPE.error(
+                                        "portal \"", fetch.name(), "\" has no rows to fetch"))
+                                .size(),
+                        "result columns");
+                rows = source.cursor(session)
+                        .read(fetch.rows(), fetch.move() ? (_, _, _) -> {} : sender(formats), this::checkpoint);
+            }
+            case CursorCommand.Close close when close.name() == null -> portals.closeIf(_ -> true);
+            case CursorCommand.Close close -> {
+                portals.get(close.name());
+                portals.close(close.name());
+            }
+        }
+        out.commandComplete(command.tag(rows));
     }
 
     private void close(char kind, String name) {
@@ -208,11 +315,19 @@ final class PgConnection {
     }
 
     private void ready() {
+<<<<<<< HEAD
         if (session.status() == Session.Status.IDLE) {
             portals.closeAll();
             session.endImplicit();
             statements.shelveUnnamed();
         }
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        if (session.status() == Session.Status.IDLE) {
+            portals.closeAll();
+        }
+=======
+        closePortals(session.status() == Session.Status.IDLE);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Map<String, String> settings = session.reportedSettings();
         if (!settings.equals(reported)) {
             settings.forEach((name, value) -> {
@@ -231,14 +346,16 @@ final class PgConnection {
             LOG.error("a statement failed", failure);
         }
         session.fail();
-        portals.closeAll();
+        closePortals(session.status() == Session.Status.IDLE);
         out.error("ERROR", failure, sql);
     }
 
     private void closePortalsIfEnded(Session.Status before) {
-        if (before != Session.Status.IDLE && session.status() == Session.Status.IDLE) {
-            portals.closeAll();
-        }
+        closePortals(before != Session.Status.IDLE && session.status() == Session.Status.IDLE);
+    }
+
+    private void closePortals(boolean transactionEnded) {
+        portals.closeIf(portal -> portal.isOver(transactionEnded));
     }
 
     private void checkpoint() {

@@ -2,11 +2,14 @@ package io.cutline.server.pg;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import io.cutline.server.net.Protocol;
+import io.cutline.server.security.AuditLog;
 import io.cutline.server.security.Security;
+import io.cutline.server.security.Users;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -17,7 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+<<<<<<< HEAD
 import java.util.concurrent.atomic.AtomicInteger;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+=======
+import java.util.concurrent.Future;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
 /** Reads what a new connection asks for: a session, or the cancelling of another connection's query. */
 public final class PgProtocol implements Protocol {
@@ -26,21 +36,36 @@ public final class PgProtocol implements Protocol {
     static final int SSL_REQUEST = 1234 << 16 | 5679;
     static final int GSS_REQUEST = 1234 << 16 | 5680;
     private static final int MAX_GREETING_BYTES = 10_000;
+    private static final String PROTOCOL = "sql";
 
     private final Sessions sessions;
+<<<<<<< HEAD
     private final Budget shortMessages;
     private final Budget longMessages;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private final Budget budget;
+=======
+    private final Budget budget;
+    private final AuditLog audit;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private final Optional<Security> security;
     private final Map<CancelKey, PgConnection> conversations = new ConcurrentHashMap<>();
-    private final AtomicInteger lastProcess = new AtomicInteger();
+
     private final SecureRandom secrets = new SecureRandom();
 
     public PgProtocol(
+<<<<<<< HEAD
             Sessions sessions,
             Budget shortMessages,
             Budget longMessages,
             MeterRegistry meters,
             Optional<Security> security) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    public PgProtocol(Sessions sessions, Budget budget, MeterRegistry meters, Optional<Security> security) {
+=======
+            Sessions sessions, Budget budget, MeterRegistry meters, Optional<Security> security, AuditLog audit) {
+        this.audit = audit;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.security = security;
         this.sessions = sessions;
         this.shortMessages = shortMessages;
@@ -111,24 +136,49 @@ public final class PgProtocol implements Protocol {
 
     private Caller logIn(Client client, Input in, Output out, String user) {
         if (security.isEmpty()) {
-            return Caller.UNRESTRICTED;
+            return audited(Caller.UNRESTRICTED, client);
         }
         if (!client.isEncrypted()) {
+            audit.of(Optional.empty(), PROTOCOL, client.address())
+                    .log(Audit.Event.LOGIN_FAILED, Map.of("reason", "no TLS"));
             throw ErrorCode.ENCRYPTION_REQUIRED.error("this cluster requires TLS: connect with sslmode=verify-full");
         }
-        return new Scram(security.get(), in, out).logIn(user);
+        try {
+            Caller caller = audited(new Scram(security.get(), in, out).logIn(user), client);
+            caller.audit().log(Audit.Event.LOGIN, Map.of());
+            return caller;
+        } catch (Users.Refusal refusal) {
+            refusal.logTo(audit, PROTOCOL, client.address());
+            throw refusal;
+        }
     }
 
+    private Caller audited(Caller caller, Client client) {
+        return caller.auditedBy(audit.of(Optional.of(caller.name()), PROTOCOL, client.address()));
+    }
+
+<<<<<<< HEAD
     private void converse(Client client, Input in, Output out, Session session) {
         CancelKey key = new CancelKey(lastProcess.incrementAndGet(), secrets.nextInt());
         try (session) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private void converse(Client client, Input in, Output out, Map<String, String> settings, Caller caller) {
+        CancelKey key = new CancelKey(lastProcess.incrementAndGet(), secrets.nextInt());
+        try (Session session = sessions.open(settings, caller)) {
+=======
+    private void converse(Client client, Input in, Output out, Map<String, String> settings, Caller caller) {
+        try (Session session = sessions.open(settings, caller)) {
+            CancelKey key = new CancelKey(session.processId(), secrets.nextInt());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             PgConnection connection = new PgConnection(session, in, out);
             conversations.put(key, connection);
-            client.whenGone(connection::cancel);
-            out.authenticated(key);
-            connection.run();
-        } finally {
-            conversations.remove(key);
+            try {
+                client.whenGone(connection::cancel);
+                out.authenticated(key);
+                connection.run();
+            } finally {
+                conversations.remove(key);
+            }
         }
     }
 }

@@ -19,11 +19,28 @@ enum PgType {
     TIMESTAMP(1114, 8, Type.TIMESTAMP),
     TIMESTAMPTZ(1184, 8, Type.TIMESTAMPTZ),
     INTERVAL(1186, 16, Type.INTERVAL),
-    FLOAT4(700, 4, Type.DOUBLE),
-    OID(26, 4, Type.BIGINT),
+    FLOAT4(700, 4, Type.REAL),
+    JSON(114, -1, Type.JSON),
+    OID(26, 4, Type.OID),
     VARCHAR(1043, -1, Type.TEXT),
     BPCHAR(1042, -1, Type.TEXT),
-    NAME(19, -1, Type.TEXT);
+    NAME(19, -1, Type.TEXT),
+    BOOL_ARRAY(1000, BOOL),
+    INT2_ARRAY(1005, INT2),
+    INT4_ARRAY(1007, INT4),
+    INT8_ARRAY(1016, INT8),
+    NUMERIC_ARRAY(1231, NUMERIC),
+    FLOAT8_ARRAY(1022, FLOAT8),
+    TEXT_ARRAY(1009, TEXT),
+    DATE_ARRAY(1182, DATE),
+    TIMESTAMP_ARRAY(1115, TIMESTAMP),
+    TIMESTAMPTZ_ARRAY(1185, TIMESTAMPTZ),
+    INTERVAL_ARRAY(1187, INTERVAL),
+    FLOAT4_ARRAY(1021, FLOAT4),
+    OID_ARRAY(1028, OID),
+    VARCHAR_ARRAY(1015, VARCHAR),
+    BPCHAR_ARRAY(1014, BPCHAR),
+    NAME_ARRAY(1003, NAME);
 
     /** Binary dates and timestamps count from 2000. */
     static final long EPOCH_DAYS = 10_957;
@@ -35,6 +52,10 @@ enum PgType {
     private final int oid;
     private final int length;
     private final Type type;
+
+    PgType(int oid, PgType element) {
+        this(oid, -1, element.type.array());
+    }
 
     PgType(int oid, int length, Type type) {
         this.oid = oid;

@@ -1,29 +1,76 @@
 package io.cutline.server.pg;
 
+<<<<<<< HEAD
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.core.ErrorCode;
+=======
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
+import io.cutline.sql.CursorCommand;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.sql.Result;
 import io.cutline.sql.ResultTypeChanged;
 import io.cutline.sql.Session;
 import java.util.List;
+import java.util.Optional;
 
-/** A statement with its values. It starts to run at its first Execute. */
+/** One run of a statement. Bind makes one that starts at its first Execute, and DECLARE one that has started. */
 final class Portal implements AutoCloseable {
-    private final Statement statement;
+    private final Optional<Statement> statement;
     private final List<Object> values;
     private final Formats formats;
     private final long valueBytes;
+<<<<<<< HEAD
     private final Runnable releaseStatement;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    private final Session.Subtransaction openedIn;
+    private final boolean held;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private Cursor cursor;
+    private boolean commandTaken;
 
+<<<<<<< HEAD
     Portal(Statement statement, List<Object> values, long valueBytes, Formats formats, Runnable releaseStatement) {
         this.releaseStatement = releaseStatement;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    Portal(Statement statement, List<Object> values, long valueBytes, Formats formats) {
+=======
+    Portal(
+            Statement statement,
+            List<Object> values,
+            long valueBytes,
+            Formats formats,
+            Session.Subtransaction openedIn) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.valueBytes = valueBytes;
-        this.statement = statement;
+        this.statement = Optional.of(statement);
         this.values = values;
         this.formats = formats;
+        this.openedIn = openedIn;
+        this.held = false;
     }
 
-    Statement statement() {
+    /** @param valueBytes what the query's parameters take */
+    Portal(CursorCommand.Declare declared, long valueBytes, Session.Subtransaction openedIn) {
+        this.valueBytes = valueBytes;
+        this.statement = Optional.empty();
+        this.values = List.of();
+        this.formats = declared.binary() ? Formats.BINARY : Formats.TEXT;
+        this.openedIn = openedIn;
+        this.held = declared.held();
+        this.cursor = new Cursor(declared.query());
+    }
+
+    /** Empty if it was declared. */
+    Optional<Statement> statement() {
         return statement;
+    }
+
+    Optional<List<Column>> columns() {
+        return statement.isPresent()
+                ? statement.get().columns()
+                : cursor.result().columns();
     }
 
     long valueBytes() {
@@ -34,23 +81,43 @@ final class Portal implements AutoCloseable {
         return formats;
     }
 
+    /** @param transactionEnded whether the one that it was opened in has */
+    boolean isOver(boolean transactionEnded) {
+        return openedIn.isRolledBack() || (transactionEnded && !held);
+    }
+
+    /** Hands over the command that its statement gave, so that a declared cursor outlives it. It cannot be run again. */
+    CursorCommand takeCommand() {
+        if (commandTaken) {
+            throw ErrorCode.UNSUPPORTED.error("running a portal of a cursor command twice is not supported");
+        }
+        commandTaken = true;
+        return (CursorCommand) cursor.result();
+    }
+
     Cursor cursor(Session session) {
         if (cursor == null) {
-            Result result = session.execute(statement.prepared(), values);
+            Result result = session.execute(statement.orElseThrow().prepared(), values);
             // The client would decode the rows by the description that it already has.
-            if (!result.columns().equals(statement.columns())) {
+            if (!result.columns().equals(columns())) {
                 result.close();
                 throw new ResultTypeChanged();
             }
-            cursor = new Cursor(result, formats);
+            cursor = new Cursor(result);
         }
         return cursor;
     }
 
     @Override
     public void close() {
+<<<<<<< HEAD
         releaseStatement.run();
         if (cursor != null) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        if (cursor != null) {
+=======
+        if (cursor != null && !commandTaken) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             cursor.close();
         }
     }

@@ -7,8 +7,11 @@ import io.cutline.sql.Session;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
-/** A connection's portals by name. They last until the end of the transaction. */
+/** A connection's portals by name. They last until the end of the transaction, unless declared WITH HOLD. */
 final class Portals {
     /** A named portal, and the objects of its query that no account of that counts. */
     private static final int BYTES_PER_PORTAL = 2048;
@@ -22,7 +25,13 @@ final class Portals {
         this.session = session;
     }
 
+<<<<<<< HEAD
     /** Only the unnamed portal may be replaced. One that is refused is closed. */
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    /** Only the unnamed portal may be replaced. */
+=======
+    /** Only the unnamed portal may be replaced. If this fails, closing the new one is up to the caller. */
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     void add(String name, Portal portal) {
         try {
             requireFree(name);
@@ -58,9 +67,22 @@ final class Portals {
         }
     }
 
+    /** Gives a reader of parameters something to charge for them, until it is done. */
+    <T> T charging(Function<LongConsumer, T> reader) {
+        long before = valueBytes;
+        try {
+            return reader.apply(this::charge);
+        } finally {
+            charge(before - valueBytes);
+        }
+    }
+
+    Optional<Portal> find(String name) {
+        return Optional.ofNullable(byName.get(name));
+    }
+
     Portal get(String name) {
-        return Optional.ofNullable(byName.get(name))
-                .orElseThrow(() -> ErrorCode.UNKNOWN_PORTAL.error("portal \"", name, "\" does not exist"));
+        return find(name).orElseThrow(() -> ErrorCode.UNKNOWN_PORTAL.error("portal \"", name, "\" does not exist"));
     }
 
     void close(String name) {
@@ -70,10 +92,13 @@ final class Portals {
         });
     }
 
-    void closeAll() {
-        byName.values().forEach(Portal::close);
-        byName.clear();
-        charge(-valueBytes);
+    void closeIf(Predicate<Portal> over) {
+        if (!byName.isEmpty()) {
+            byName.keySet().stream()
+                    .filter(name -> over.test(byName.get(name)))
+                    .toList()
+                    .forEach(this::close);
+        }
     }
 
     private void charge(long moreBytes) {

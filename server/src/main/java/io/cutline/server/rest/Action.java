@@ -33,28 +33,25 @@ enum Action {
     }
 
     /** @param body the source, or for an update its envelope. Only the shard parses a source */
-    Write toWrite(Optional<String> givenId, byte[] body, Optional<Write.Expected> expected) {
+    Write toWrite(Optional<String> givenId, byte[] body, Conditions conditions) {
+        Optional<Write.Expected> expected = conditions.expected();
+        Optional<Write.External> external = conditions.external();
         if (body.length > MAX_DOCUMENT_BYTES) {
             throw ErrorCode.TOO_LARGE.error("a document may be at most ", MAX_DOCUMENT_BYTES >> 20, " MB");
         }
         if (expected.isPresent() && (this == CREATE || givenId.isEmpty())) {
             throw ErrorCode.BAD_REQUEST.error("if_seq_no needs an id, and cannot be used with create");
         }
+        if (external.isPresent() && (this == UPDATE || givenId.isEmpty())) {
+            throw ErrorCode.BAD_REQUEST.error("a version needs an id, and cannot be used with update");
+        }
         String id = givenId.map(Action::checkedId).orElseGet(this::generatedId);
         return switch (this) {
-            case INDEX -> new Write.Index(id, body, expected);
-            case CREATE -> new Write.Create(id, body);
+            case INDEX -> new Write.Index(id, body, expected, external);
+            case CREATE -> new Write.Create(id, body, external);
             case UPDATE -> UpdateBody.parse(id, body, expected);
-            case DELETE -> new Write.Delete(id, expected);
+            case DELETE -> new Write.Delete(id, expected, external);
         };
-    }
-
-    static Optional<Write.Expected> expected(Optional<String> seqNo, Optional<String> term) {
-        if (seqNo.isPresent() != term.isPresent()) {
-            throw ErrorCode.BAD_REQUEST.error("if_seq_no and if_primary_term must be given together");
-        }
-        return seqNo.map(
-                given -> new Write.Expected(count("if_seq_no", given), count("if_primary_term", term.orElseThrow())));
     }
 
     static String checkedId(String id) {
@@ -74,13 +71,5 @@ enum Action {
             throw ErrorCode.BAD_REQUEST.error(label, " needs an _id");
         }
         return UUID.randomUUID().toString();
-    }
-
-    private static long count(String name, String text) {
-        if (!text.matches("\\d{1,18}")) {
-            throw ErrorCode.BAD_REQUEST.error(
-                    name, " must be a whole number that is not negative, but is [", text, "]");
-        }
-        return Long.parseLong(text);
     }
 }

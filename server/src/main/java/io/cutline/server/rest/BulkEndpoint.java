@@ -2,41 +2,56 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
-import io.cutline.core.access.Caller;
-import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** {@code _bulk}. Each index gets its writes in one call, and the calls run side by side. */
 public final class BulkEndpoint {
     private final Documents documents;
+    private final WriteTargets targets;
     private final CutService cuts;
+    private final Counter refusedItems;
 
-    public BulkEndpoint(Documents documents, CutService cuts) {
+    public BulkEndpoint(Documents documents, Admin admin, CutService cuts, MeterRegistry meters) {
+        refusedItems = meters.counter("cutline.bulk.items.refused");
+        this.targets = new WriteTargets(documents, admin);
         this.documents = documents;
         this.cuts = cuts;
     }
 
     public void addTo(Router router) {
+<<<<<<< HEAD
         Router writers = router.forAnyUser().shedding();
         writers.add("POST PUT", "/_bulk", this::bulk, "refresh");
         writers.add("POST PUT", "/{index}/_bulk", this::bulk, "refresh");
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        router.forAnyUser().add("POST PUT", "/_bulk", this::bulk, "refresh");
+        router.forAnyUser().add("POST PUT", "/{index}/_bulk", this::bulk, "refresh");
+=======
+        router.forAnyUser().add("POST PUT", "/_bulk", this::bulk, "refresh", "routing");
+        router.forAnyUser().add("POST PUT", "/{index}/_bulk", this::bulk, "refresh", "routing");
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     Reply bulk(Request request) {
@@ -47,22 +62,42 @@ public final class BulkEndpoint {
         List<BulkItem> items =
                 BulkParser.parse(request.body(), request.segment("index"), request.memory(), room::count);
         Map<String, Part> parts = new LinkedHashMap<>();
+        Map<UUID, Part> byIndex = new HashMap<>();
         boolean anyInvalid = false;
         for (BulkItem item : items) {
             switch (item) {
                 case BulkItem.Valid(var _, String index, Write write) ->
-                    parts.computeIfAbsent(index, _ -> new Part()).writes.add(write);
+                    parts.computeIfAbsent(index, name -> partFor(request, name, byIndex))
+                            .writes
+                            .add(write);
                 case BulkItem.Invalid _ -> anyInvalid = true;
             }
         }
+<<<<<<< HEAD
         // Not sooner: on a busy node hundreds of bulks could find room at once, before any of them is under way.
         room.ask();
         parts.forEach((name, part) -> part.send(name, request.caller(), room));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        // On a busy node hundreds of bulks can find room at once, before any of them is under way.
+        judgedBy.ifPresent(documents::requireRoom);
+        parts.forEach((name, part) -> part.send(name, request.caller()));
+=======
+        // On a busy node hundreds of bulks can find room at once, before any of them is under way.
+        judgedBy.ifPresent(documents::requireRoom);
+        parts.values().stream().distinct().forEach(part -> part.send(request));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         parts.values().forEach(part -> part.results.join());
         List<IndexInfo> written =
                 parts.values().stream().flatMap(part -> part.index.stream()).toList();
         boolean unseen = refresh && !Refresh.await(cuts, written).isEmpty();
         boolean errors = anyInvalid || parts.values().stream().anyMatch(Part::hasFailures);
+        if (errors) {
+            refusedItems.increment((double) parts.values().stream()
+                    .distinct()
+                    .flatMap(part -> part.results.join().stream())
+                    .filter(result -> result instanceof WriteResult.Failed failure && WriteJson.status(failure) >= 429)
+                    .count());
+        }
         long tookMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
         return new Reply.Streamed(200, json -> {
             json.writeStartObject();
@@ -78,11 +113,24 @@ public final class BulkEndpoint {
         });
     }
 
+<<<<<<< HEAD
     /** Most bulks of a flood are refused, and parsing them would take much of the cores from those that are not. */
     private void refuseUnparsed(Request request) {
         BulkRoom room = new BulkRoom(documents);
         if (BulkParser.skim(request.body(), request.segment("index"), room::count)) {
             room.ask();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** An index and its aliases share a part, so that the writes to one document stay in order. */
+    private Part partFor(Request request, String name, Map<UUID, Part> byIndex) {
+        Part part = new Part();
+        try {
+            part.index = Optional.of(targets.resolve(request, name));
+            return byIndex.computeIfAbsent(part.index.get().uuid(), _ -> part);
+        } catch (CutlineException | CompletionException e) {
+            part.unresolved = e;
+            return part;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
@@ -120,15 +168,33 @@ public final class BulkEndpoint {
         private final List<Write> writes = new ArrayList<>();
         private Optional<IndexInfo> index = Optional.empty();
         private CompletableFuture<List<WriteResult>> results;
+        /** Why there is no index, or null. */
+        private RuntimeException unresolved;
+
         private int reported;
 
+<<<<<<< HEAD
         void send(String name, Caller caller, BulkRoom room) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        void send(String name, Caller caller) {
+=======
+        void send(Request request) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             try {
+<<<<<<< HEAD
                 caller.require(Right.WRITE, name);
                 room.require(name);
                 index = Optional.of(documents.resolve(name).join());
                 results =
                         documents.write(index.get(), writes, room.shareOf(name)).exceptionally(this::allFailed);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                caller.require(Right.WRITE, name);
+                index = Optional.of(documents.resolve(name).join());
+                results = documents.write(index.get(), writes).exceptionally(this::allFailed);
+=======
+                index = Optional.of(targets.withNewFields(request, index.orElseThrow(() -> unresolved), writes));
+                results = documents.write(index.get(), writes).exceptionally(this::allFailed);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             } catch (CutlineException | CompletionException e) {
                 results = CompletableFuture.completedFuture(allFailed(e));
             }

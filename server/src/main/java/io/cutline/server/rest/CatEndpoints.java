@@ -13,6 +13,7 @@ import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -26,10 +27,10 @@ public final class CatEndpoints {
 
     public void addTo(Router router) {
         router.forAnyUser().add("GET", "/_cat/shards", this::shards, CatTable.PARAMS);
-        router.needing(Right.READ).add("GET", "/_cat/shards/{index}", this::shards, CatTable.PARAMS);
+        router.needing(Right.MONITOR).add("GET", "/_cat/shards/{index}", this::shards, CatTable.PARAMS);
         router.forAnyUser().add("GET", "/_cat/nodes", this::nodes, CatTable.PARAMS);
         router.forAnyUser().add("GET", "/_cat/indices", this::indices, CatTable.PARAMS);
-        router.needing(Right.READ).add("GET", "/_cat/settings", CatEndpoints::settings, CatTable.PARAMS);
+        router.needing(Right.MONITOR).add("GET", "/_cat/settings", CatEndpoints::settings, CatTable.PARAMS);
     }
 
     private static Reply settings(Request request) {
@@ -49,7 +50,7 @@ public final class CatEndpoints {
         }
         CatTable table = new CatTable("index", "shard", "prirep", "state", "docs", "node", "learner");
         for (Health.Replica replica : health.replicas()) {
-            if (only == null ? request.caller().may(Right.READ, replica.index()) : only.equals(replica.index())) {
+            if (only == null ? request.caller().may(Right.MONITOR, replica.index()) : only.equals(replica.index())) {
                 Object docs = replica.docs().isPresent() ? replica.docs().getAsLong() : null;
                 table.add(
                         replica.index(),
@@ -109,25 +110,20 @@ public final class CatEndpoints {
     private Reply indices(Request request) {
         Health health = admin.health().join();
         CatTable table = new CatTable("health", "index", "uuid", "pri", "rep", "docs.count");
-        ClusterState readable = health.state().withOnly(name -> request.caller().may(Right.READ, name));
+        Map<String, Long> documents = health.documents();
+        ClusterState readable = health.state().withOnly(name -> request.caller().may(Right.MONITOR, name));
         for (IndexInfo index : readable.indices().values()) {
             List<Health.Replica> replicas = health.replicas().stream()
                     .filter(replica -> replica.index().equals(index.name()))
                     .toList();
-            List<Health.Replica> leaders =
-                    replicas.stream().filter(Health.Replica::leader).toList();
-            boolean led = leaders.size() >= index.settings().shards();
+
             boolean whole = replicas.stream()
                     .allMatch(replica -> replica.state() == Health.ReplicaState.STARTED
                             || replica.state() == Health.ReplicaState.RELOCATING);
             String color = whole ? "green" : "yellow";
-            Object docs = led
-                    ? leaders.stream()
-                            .mapToLong(replica -> replica.docs().orElse(0))
-                            .sum()
-                    : null;
+            Long docs = documents.get(index.name());
             table.add(
-                    led ? color : "red",
+                    docs != null ? color : "red",
                     index.name(),
                     index.uuid(),
                     index.settings().shards(),

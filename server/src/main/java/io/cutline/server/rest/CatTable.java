@@ -2,6 +2,7 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
 import io.cutline.core.ErrorCode;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -24,8 +25,11 @@ final class CatTable {
         this.headers = List.of(headers);
     }
 
+    /** Cells that are left off the end are null. */
     void add(Object... cells) {
-        rows.add(Arrays.stream(cells).map(cell -> Objects.toString(cell, null)).toList());
+        rows.add(Arrays.stream(Arrays.copyOf(cells, headers.size()))
+                .map(cell -> Objects.toString(cell, null))
+                .toList());
     }
 
     Reply toReply(Request request) {
@@ -76,6 +80,8 @@ final class CatTable {
     }
 
     private String cell(List<String> line, String name) {
-        return Objects.requireNonNullElse(line.get(headers.indexOf(name)), "");
+        // One user's query must not forge a row, or steer the terminal, of the admin who lists it.
+        return CharMatcher.javaIsoControl()
+                .replaceFrom(Objects.requireNonNullElse(line.get(headers.indexOf(name)), ""), ' ');
     }
 }

@@ -1,12 +1,16 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.cluster.net.NettyTransport;
+import io.cutline.cluster.raft.CheckedFile;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Health;
 import io.cutline.cluster.state.Health.ReplicaState;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.core.wire.WireLevel;
+import io.cutline.server.Build;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -25,7 +29,6 @@ import java.util.function.Supplier;
 /** The node's identity, the cluster's health, and upkeep of nodes. */
 public final class ClusterEndpoints {
     private static final String CLUSTER_NAME = "cutline";
-    private static final String VERSION = "0.1.0";
 
     /** Shippers choose their dialect by {@code version.number}. This is the one whose conventions we follow. */
     private static final String REST_DIALECT = "7.10.2";
@@ -71,10 +74,13 @@ public final class ClusterEndpoints {
                 .put("cluster_uuid", clusterId.get().map(UUID::toString).orElse("_na_"));
         json.putObject("version")
                 .put("distribution", "cutline")
-                .put("cutline_version", VERSION)
+                .put("cutline_version", Build.VERSION)
+                .put("wire_version", NettyTransport.WIRE_VERSION)
+                .put("wire_level", WireLevel.CURRENT)
+                .put("format_version", CheckedFile.FORMAT_VERSION)
                 .put("number", REST_DIALECT)
                 .put("build_type", "source")
-                .put("build_hash", "unknown")
+                .put("build_hash", Build.commit())
                 .put("build_date", "unknown")
                 .put("build_snapshot", false)
                 .put("lucene_version", org.apache.lucene.util.Version.LATEST.toString())
@@ -93,6 +99,7 @@ public final class ClusterEndpoints {
                 .put("cluster_name", CLUSTER_NAME)
                 .put("status", health.status().name().toLowerCase(Locale.ROOT))
                 .put("timed_out", timedOut)
+                .put("wire_level", health.state().level())
                 .put("joined", health.state().nodes().containsKey(nodeName))
                 .put("number_of_nodes", health.answering().size())
                 .put(
@@ -122,7 +129,7 @@ public final class ClusterEndpoints {
                                 ? 100
                                 : 100.0 * active / health.replicas().size());
         // They name indices.
-        if (request.caller().may(Right.READ, Rights.EVERY_INDEX)) {
+        if (request.caller().may(Right.MONITOR, Rights.EVERY_INDEX)) {
             health.problems().forEach(json.putArray("problems")::add);
         }
         return Reply.of(timedOut ? 408 : 200, json);

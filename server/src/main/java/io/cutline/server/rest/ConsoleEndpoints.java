@@ -30,6 +30,8 @@ public final class ConsoleEndpoints {
             "console.css",
             "dom.js",
             "editor.js",
+            "example.js",
+            "history.js",
             "icon.svg",
             "main.js",
             "map.js",
@@ -39,7 +41,19 @@ public final class ConsoleEndpoints {
             "table.js",
             "words.js");
 
-    static final Reply PAGE = file("index.html");
+    /** Each is a WebJar's name, and then a path in it. */
+    private static final List<String> LIBRARIES = List.of(
+            "codemirror/lib/codemirror.js",
+            "codemirror/lib/codemirror.css",
+            "codemirror/mode/sql/sql.js",
+            "codemirror/addon/comment/comment.js",
+            "codemirror/addon/edit/matchbrackets.js",
+            "codemirror/addon/hint/show-hint.js",
+            "codemirror/addon/hint/show-hint.css",
+            "uplot/dist/uPlot.iife.min.js",
+            "uplot/dist/uPlot.min.css");
+
+    static final Reply PAGE = file("/console/index.html");
 
     private final String nodeName;
     private final DoubleSupplier cutAgeMillis;
@@ -53,8 +67,10 @@ public final class ConsoleEndpoints {
     public void addTo(Router router) {
         router.forAnyUser().add("GET", "/_console/status", _ -> status());
         for (String name : FILES) {
-            Reply file = file(name);
-            router.forAnyUser().add("GET", "/_console/" + name, _ -> file);
+            router.forAnyUser().add("GET", "/_console/" + name, _ -> file("/console/" + name));
+        }
+        for (String path : LIBRARIES) {
+            router.forAnyUser().add("GET", "/_console/" + path, _ -> library(path));
         }
     }
 
@@ -67,10 +83,21 @@ public final class ConsoleEndpoints {
                         .put("cut_age_ms", Double.isNaN(age) ? null : Long.valueOf((long) age)));
     }
 
+    private static Reply library(String path) {
+        String jar = path.substring(0, path.indexOf('/'));
+        String version = read("/META-INF/maven/org.webjars.npm/" + jar + "/pom.properties")
+                .replaceFirst("(?s).*version=(\\S+).*", "$1");
+        return file("/META-INF/resources/webjars/" + jar + "/" + version + path.substring(jar.length()));
+    }
+
     private static Reply file(String name) {
         String type = TYPES.get(name.substring(name.lastIndexOf('.') + 1)) + "; charset=UTF-8";
-        try (InputStream in = ConsoleEndpoints.class.getResourceAsStream("/console/" + name)) {
-            return new Reply.Text(type, new String(in.readAllBytes(), StandardCharsets.UTF_8), HEADERS);
+        return new Reply.Text(type, read(name), HEADERS);
+    }
+
+    private static String read(String resource) {
+        try (InputStream in = ConsoleEndpoints.class.getResourceAsStream(resource)) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,10 +1,18 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+<<<<<<< HEAD
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import com.fasterxml.jackson.databind.JsonNode;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
@@ -19,47 +27,81 @@ import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** One document at a time, and counting and refreshing. */
 public final class DocumentEndpoints {
     private static final int PIECE_BYTES = 16 << 10;
 
     private static final String REFRESH = "refresh";
-    private static final String IF_SEQ_NO = "if_seq_no";
-    private static final String IF_TERM = "if_primary_term";
+    /** It is accepted and changes nothing: an id is unique in its index, and alone decides the shard. */
+    private static final String ROUTING = "routing";
+
+    private static final String[] READ_PARAMS = {REFRESH, ROUTING, "realtime", "preference"};
+
+    private static final int MAX_GETS = 10_000;
+
+    /** Each may hold a document that nothing has been charged for yet. */
+    private static final int GETS_AT_ONCE = 16;
 
     private final Catalog catalog;
     private final Documents documents;
+    private final WriteTargets targets;
     private final CutService cuts;
 
-    public DocumentEndpoints(Catalog catalog, Documents documents, CutService cuts) {
+    public DocumentEndpoints(Catalog catalog, Documents documents, Admin admin, CutService cuts) {
+        this.targets = new WriteTargets(documents, admin);
         this.catalog = catalog;
         this.documents = documents;
         this.cuts = cuts;
     }
 
     public void addTo(Router router) {
+<<<<<<< HEAD
         Router writers = router.needing(Right.WRITE).shedding();
         writers.add("PUT POST", "/{index}/_doc/{id}", this::index, REFRESH, IF_SEQ_NO, IF_TERM, "op_type");
         writers.add("POST", "/{index}/_doc", this::index, REFRESH, "op_type");
         writers.add("PUT POST", "/{index}/_create/{id}", request -> write(Action.CREATE, request), REFRESH);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        Router writers = router.needing(Right.WRITE);
+        writers.add("PUT POST", "/{index}/_doc/{id}", this::index, REFRESH, IF_SEQ_NO, IF_TERM, "op_type");
+        writers.add("POST", "/{index}/_doc", this::index, REFRESH, "op_type");
+        writers.add("PUT POST", "/{index}/_create/{id}", request -> write(Action.CREATE, request), REFRESH);
+=======
+        Router writers = router.needing(Right.WRITE);
+        writers.add("PUT POST", "/{index}/_doc/{id}", this::index, writeParams("op_type"));
+        writers.add("POST", "/{index}/_doc", this::index, writeParams("op_type"));
+        writers.add("PUT POST", "/{index}/_create/{id}", request -> write(Action.CREATE, request), writeParams());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         writers.add(
                 "POST",
                 "/{index}/_update/{id}",
                 request -> write(Action.UPDATE, request),
-                REFRESH,
-                IF_SEQ_NO,
-                IF_TERM,
-                "retry_on_conflict");
-        writers.add(
-                "DELETE", "/{index}/_doc/{id}", request -> write(Action.DELETE, request), REFRESH, IF_SEQ_NO, IF_TERM);
-        router.needing(Right.READ).add("GET", "/{index}/_doc/{id}", this::get, REFRESH, "realtime", "preference");
+                writeParams("retry_on_conflict"));
+        writers.add("DELETE", "/{index}/_doc/{id}", request -> write(Action.DELETE, request), writeParams());
+        router.needing(Right.READ).add("GET", "/{index}/_doc/{id}", this::get, READ_PARAMS);
+        router.forAnyUser().add("GET POST", "/_mget", this::getMany, READ_PARAMS);
+        router.forAnyUser().add("GET POST", "/{index}/_mget", this::getMany, READ_PARAMS);
         router.forAnyUser().add("GET POST", "/{index}/_count", this::count, "preference");
         router.forAnyUser().add("GET POST", "/{index}/_refresh", request -> refresh(named(request)));
         router.forAnyUser().add("GET POST", "/_refresh", request -> refresh(all(request.caller())));
+    }
+
+    private static String[] writeParams(String... more) {
+        List<String> params = new ArrayList<>(List.of(more));
+        params.addAll(List.of(
+                REFRESH,
+                ROUTING,
+                Conditions.IF_SEQ_NO,
+                Conditions.IF_TERM,
+                Conditions.VERSION,
+                Conditions.VERSION_TYPE));
+        return params.toArray(String[]::new);
     }
 
     private Reply index(Request request) {
@@ -74,10 +116,9 @@ public final class DocumentEndpoints {
     private Reply write(Action action, Request request) {
         boolean refresh = Refresh.isAskedFor(request);
         Write write = action.toWrite(
-                Optional.ofNullable(request.segment("id")),
-                request.body(),
-                Action.expected(request.param(IF_SEQ_NO), request.param(IF_TERM)));
-        IndexInfo index = documents.resolve(request.segment("index")).join();
+                Optional.ofNullable(request.segment("id")), request.body(), Conditions.of(request::param));
+        IndexInfo index =
+                targets.withNewFields(request, targets.resolve(request, request.segment("index")), List.of(write));
         WriteResult result = documents.write(index, List.of(write)).join().getFirst();
         if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
             throw code.error(reason);
@@ -93,6 +134,7 @@ public final class DocumentEndpoints {
 
     private Reply get(Request request) {
         String id = Action.checkedId(request.segment("id"));
+<<<<<<< HEAD
         IndexInfo index = documents.resolve(request.segment("index")).join();
         // A wide document arrives in a message, and is copied out of that.
         Lookup lookup = documents
@@ -111,11 +153,126 @@ public final class DocumentEndpoints {
                 }
                 case Lookup.Deleted(Version version) -> WriteJson.version(json, version);
                 case Lookup.Missing _ -> {}
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        IndexInfo index = documents.resolve(request.segment("index")).join();
+        Lookup lookup = documents.get(index, id).join();
+        boolean found = lookup instanceof Lookup.Found;
+        return new Reply.Streamed(found ? 200 : 404, json -> {
+            json.writeStartObject();
+            WriteJson.identity(json, index, id);
+            json.writeBooleanField("found", found);
+            switch (lookup) {
+                case Lookup.Found(Version version, byte[] source) -> {
+                    WriteJson.version(json, version);
+                    json.writeFieldName("_source");
+                    json.writeRawValue(new String(source, StandardCharsets.UTF_8).strip());
+                }
+                case Lookup.Deleted(Version version) -> WriteJson.version(json, version);
+                case Lookup.Missing _ -> {}
+=======
+        IndexInfo index = readable(request, request.segment("index"));
+        Lookup lookup = lookUp(request, index, id).join();
+        return new Reply.Streamed(lookup instanceof Lookup.Found ? 200 : 404, json -> write(json, index, id, lookup));
+    }
+
+    private IndexInfo readable(Request request, String name) {
+        request.caller().require(Right.READ, name);
+        IndexInfo index = documents.resolve(name).join();
+        request.caller().require(Right.READ, index.name());
+        return index;
+    }
+
+    private CompletableFuture<Lookup> lookUp(Request request, IndexInfo index, String id) {
+        // It arrives in a message, and is copied out of that.
+        return documents.get(index, id, bytes -> {
+            synchronized (request.memory()) {
+                request.memory().grow(2L * bytes);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
+        });
+    }
+
+    private record Wanted(String index, String id) {}
+
+    /** Each document is read as by a GET of its own, and so at its own moment. One that cannot be read fails alone. */
+    private Reply getMany(Request request) {
+        List<Wanted> wanted = wanted(request);
+        return new Reply.Streamed(200, json -> {
+            json.writeStartObject();
+            json.writeArrayFieldStart("docs");
+            Map<String, CompletableFuture<IndexInfo>> indices = new LinkedHashMap<>();
+            for (int from = 0; from < wanted.size(); from += GETS_AT_ONCE) {
+                List<Wanted> some = wanted.subList(from, Math.min(wanted.size(), from + GETS_AT_ONCE));
+                List<CompletableFuture<Reply.Writer>> answers = some.stream()
+                        .map(each -> indices.computeIfAbsent(
+                                        each.index(),
+                                        name -> CompletableFuture.supplyAsync(
+                                                () -> readable(request, name), Runnable::run))
+                                .thenCompose(index -> lookUp(request, index, each.id())
+                                        .<Reply.Writer>thenApply(lookup -> out -> write(out, index, each.id(), lookup)))
+                                .exceptionally(failure -> out -> write(out, each, CutlineException.of(failure))))
+                        .toList();
+                // None may still be charging the request's memory if the client turns out to have gone.
+                answers.forEach(CompletableFuture::join);
+                for (CompletableFuture<Reply.Writer> answer : answers) {
+                    answer.join().write(json);
+                }
+            }
+            json.writeEndArray();
             json.writeEndObject();
         });
     }
 
+<<<<<<< HEAD
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    private static List<Wanted> wanted(Request request) {
+        ObjectNode body = request.json();
+        Json.allowOnly(body, "an _mget", "docs", "ids");
+        List<Wanted> wanted = new ArrayList<>();
+        for (JsonNode doc : body.path("docs")) {
+            Json.allowOnly(Json.asObject(doc, "each of docs"), "each of docs", "_index", "_id", ROUTING);
+            wanted.add(wanted(doc.path("_index").asText(request.segment("index")), doc.path("_id")));
+        }
+        body.path("ids").forEach(id -> wanted.add(wanted(request.segment("index"), id)));
+        if (wanted.isEmpty() || wanted.size() > MAX_GETS) {
+            throw ErrorCode.BAD_REQUEST.error("an _mget must list from 1 to ", MAX_GETS, " docs or ids");
+        }
+        return wanted;
+    }
+
+    private static Wanted wanted(String index, JsonNode id) {
+        if (index == null || !(id.isTextual() || id.isNumber())) {
+            throw ErrorCode.BAD_REQUEST.error("each document of an _mget needs an index and an id");
+        }
+        return new Wanted(index, Action.checkedId(id.asText()));
+    }
+
+    private static void write(JsonGenerator json, Wanted wanted, CutlineException failure) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("_index", wanted.index());
+        json.writeStringField("_id", wanted.id());
+        WriteJson.error(json, new WriteResult.Failed(failure.code(), failure.getMessage()));
+        json.writeEndObject();
+    }
+
+    private static void write(JsonGenerator json, IndexInfo index, String id, Lookup lookup) throws IOException {
+        json.writeStartObject();
+        WriteJson.identity(json, index, id);
+        json.writeBooleanField("found", lookup instanceof Lookup.Found);
+        switch (lookup) {
+            case Lookup.Found(Version version, byte[] source) -> {
+                WriteJson.version(json, version);
+                json.writeFieldName("_source");
+                writeSource(json, source);
+            }
+            case Lookup.Deleted(Version version) -> WriteJson.version(json, version);
+            case Lookup.Missing _ -> {}
+        }
+        json.writeEndObject();
+    }
+
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     /** In pieces, since the whole as a string would take up to twice its size again. */
     private static void writeSource(JsonGenerator json, byte[] source) throws IOException {
         int from = 0;
@@ -171,13 +328,20 @@ public final class DocumentEndpoints {
         if (names.equals("_all") || names.equals("*")) {
             return all(request.caller());
         }
-        return Arrays.stream(names.split(",", -1))
-                .distinct()
-                .map(name -> {
-                    request.caller().require(Right.READ, name);
-                    return documents.resolve(name).join();
-                })
-                .toList();
+        ClusterState known = catalog.state();
+        Map<String, IndexInfo> indices = new LinkedHashMap<>();
+        for (String name : names.split(",", -1)) {
+            request.caller().require(Right.READ, name);
+            List<String> members = known.named(name).size() > 1
+                    ? catalog.leased().join().named(name).stream()
+                            .map(IndexInfo::name)
+                            .toList()
+                    : List.of(name);
+            members.stream()
+                    .map(member -> readable(request, member))
+                    .forEach(index -> indices.put(index.name(), index));
+        }
+        return List.copyOf(indices.values());
     }
 
     private List<IndexInfo> all(Caller caller) {

@@ -2,8 +2,11 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.AliasChange;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
@@ -12,6 +15,8 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 
 /** Creating, reading and deleting indices and changing their mappings and settings. */
@@ -27,8 +32,8 @@ public final class IndexEndpoints {
     public void addTo(Router router) {
         Router readers = router.needing(Right.READ);
         Router admins = router.needing(Right.ADMIN);
-        admins.add("PUT", "/{index}", this::create);
-        readers.add("GET", "/{index}", request -> describe(request, "mappings", "settings"));
+        admins.add("PUT", "/{index}", this::create, "dry_run");
+        readers.add("GET", "/{index}", request -> describe(request, "aliases", "mappings", "settings"));
         admins.add("DELETE", "/{index}", this::delete, "ignore_unavailable");
         readers.add("GET", "/{index}/_mapping", request -> describe(request, "mappings"));
         admins.add("PUT POST", "/{index}/_mapping", this::putMapping);
@@ -39,11 +44,20 @@ public final class IndexEndpoints {
 
     private Reply create(Request request) {
         ObjectNode body = request.json();
-        Json.allowOnly(body, "an index", "settings", "mappings");
+        Json.allowOnly(body, "an index", "settings", "mappings", "aliases");
         String name = request.segment("index");
-        Mapping mapping = Mapping.EMPTY.with(MappingJson.parse(body.path("mappings")));
-        admin.createIndex(name, SettingsJson.parse(body.path("settings")), mapping)
-                .join();
+        Mapping mapping = Mapping.EMPTY
+                .with(MappingJson.parse(body.path("mappings"), Mapping.EMPTY))
+                .keepingDeletes(
+                        SettingsJson.keepDeletesMillis(body.path("settings")).orElse(0));
+        IndexSettings settings = SettingsJson.parse(body.path("settings"));
+        List<AliasChange> aliases = AliasEndpoints.parse(request, name, body.path("aliases"));
+        if (request.param("dry_run").filter(value -> !value.equals("false")).isPresent()) {
+            IndexRules.checkName(name);
+            IndexRules.checkFields(mapping);
+            return Reply.of(200, Json.object().put("acknowledged", false).put("dry_run", true));
+        }
+        admin.createIndex(name, settings, mapping, aliases).join();
         return Reply.of(
                 200,
                 Json.object()
@@ -53,8 +67,9 @@ public final class IndexEndpoints {
     }
 
     private Reply describe(Request request, String... parts) {
-        IndexInfo index = documents.describe(request.segment("index")).join();
+        IndexInfo index = named(request, Right.READ);
         ObjectNode description = Json.object();
+        description.set("aliases", AliasEndpoints.render(index.aliases()));
         description.set("mappings", MappingJson.render(index.mapping()));
         description.set("settings", SettingsJson.render(index));
         return Reply.of(200, Json.object().set(index.name(), description.retain(parts)));
@@ -76,21 +91,40 @@ public final class IndexEndpoints {
     }
 
     private Reply putMapping(Request request) {
-        admin.putMapping(request.segment("index"), MappingJson.parse(request.json()))
+        IndexInfo index = named(request, Right.ADMIN);
+        admin.putMapping(index.name(), MappingJson.parse(request.json(), index.mapping()))
                 .join();
         return Reply.acknowledged();
     }
 
     private Reply putSettings(Request request) {
+<<<<<<< HEAD
         IndexInfo index = documents.describe(request.segment("index")).join();
         // Forcing allows fewer than two replicas, which saves their disk and CPU. That was not measured. It is off
         // because one lost disk can then lose acknowledged writes. Use it for an index that can be loaded again. No
         // entry is about it: journal/learners.md covers changing the number of replicas.
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        IndexInfo index = documents.describe(request.segment("index")).join();
+=======
+        IndexInfo index = named(request, Right.ADMIN);
+        OptionalLong keepDeletes = SettingsJson.keepDeletesMillis(request.json());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         boolean forced = request.param("force").orElse("").equals("true");
-        SettingsJson.changedReplicas(request.json(), index)
+        SettingsJson.Change change = SettingsJson.change(request.json(), index);
+        change.replicas()
                 .ifPresent(replicas ->
                         admin.setReplicas(index.name(), replicas, forced).join());
+        change.groups()
+                .ifPresent(groups -> admin.setGroups(index.name(), groups).join());
+        keepDeletes.ifPresent(millis -> admin.keepDeletes(index.name(), millis).join());
         return Reply.acknowledged();
+    }
+
+    /** The route has checked the right to the name in the path, which may be an alias. */
+    private IndexInfo named(Request request, Right right) {
+        IndexInfo index = documents.describe(request.segment("index")).join();
+        request.caller().require(right, index.name());
+        return index;
     }
 
     private Reply acceptDataLoss(Request request) {

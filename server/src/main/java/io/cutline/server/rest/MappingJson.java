@@ -2,96 +2,219 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.cluster.meta.IndexRules;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.server.http.Json;
+import io.cutline.shard.document.DocumentParser;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
-/** A mapping as JSON, where objects nest and a {@link Mapping} has dotted names. */
+/**
+ * A mapping as JSON, where objects nest and a {@link Mapping} has dotted names. An option is honoured, or accepted and dropped
+ * because it could change no answer here, or refused.
+ */
 final class MappingJson {
-    private static final int MAX_NAME_LENGTH = 255;
+    /** The mapping is sent along with writes. */
+    private static final int LONGEST_META = 16 << 10;
 
-    /** Options that may be given, and the values that describe what happens anyway. */
-    private static final Map<String, List<String>> OPTIONS = Map.of(
-            "dynamic", List.of("false"),
-            "analyzer", List.of("standard"),
-            "format", List.of("strict_date_optional_time", "epoch_millis", "strict_date_optional_time||epoch_millis"),
-            "coerce", List.of("false"),
-            "index", List.of("true", "false"),
-            "doc_values", List.of("true", "false"),
-            "store", List.of("true", "false"),
-            "norms", List.of("true", "false"));
+    private static final int LONGEST_OPTION = 256;
 
-    private MappingJson() {}
+    /** These say how OpenSearch stores a field or ranks its matches. */
+    private static final Set<String> WITHOUT_EFFECT = Set.of(
+            "index",
+            "doc_values",
+            "store",
+            "norms",
+            "index_options",
+            "index_phrases",
+            "index_prefixes",
+            "term_vector",
+            "position_increment_gap",
+            "similarity",
+            "boost",
+            "fielddata",
+            "fielddata_frequency_filter",
+            "eager_global_ordinals",
+            "split_queries_on_whitespace",
+            "skip_list");
 
-    static List<Mapping.Field> parse(JsonNode mappings) {
-        List<Mapping.Field> fields = new ArrayList<>();
-        addObject("", Json.asObject(mappings, "mappings"), fields);
-        return fields;
+    /** Options that may be given only with a value that describes what happens anyway. */
+    private static final Map<String, List<String>> AS_IT_IS = Map.of(
+            "analyzer", List.of("\"standard\"", "\"default\""),
+            "search_analyzer", List.of("\"standard\"", "\"default\""),
+            "search_quote_analyzer", List.of("\"standard\"", "\"default\""),
+            "normalizer", List.of("null"),
+            "copy_to", List.of("[]"),
+            "date_detection", List.of("true"),
+            "numeric_detection", List.of("false"),
+            "dynamic_templates", List.of("[]"),
+            "_source", List.of("{}", "{\"enabled\":true}"),
+            "_routing", List.of("{}", "{\"required\":false}"));
+
+    private static final Set<String> USUAL_FORMATS =
+            Set.of("strict_date_optional_time", "strict_date_optional_time||epoch_millis");
+
+    private final Mapping existing;
+    private final List<Mapping.Field> fields = new ArrayList<>();
+    private final Map<String, Mapping.Dynamic> dynamic = new TreeMap<>();
+
+    private MappingJson(Mapping existing) {
+        this.existing = existing;
     }
 
-    static ObjectNode render(Mapping mapping) {
-        ObjectNode root = Json.object();
-        for (Mapping.Field field : mapping.fields()) {
-            ObjectNode node = root;
-            for (String part : field.name().split("\\.")) {
-                node = node.withObjectProperty("properties").withObjectProperty(part);
-            }
-            node.put("type", name(field.type()));
+    /** What a request adds to a mapping. */
+    static Mapping parse(JsonNode mappings, Mapping existing) {
+        ObjectNode root = Json.asObject(mappings, "mappings");
+        String meta =
+                root.has("_meta") ? Json.asObject(root.remove("_meta"), "_meta").toString() : "";
+        if (meta.length() > LONGEST_META) {
+            throw ErrorCode.BAD_DOCUMENT.error("_meta may have at most ", LONGEST_META, " characters");
         }
-        return root;
+        MappingJson parsed = new MappingJson(existing);
+        parsed.addObject(Mapping.ROOT, root);
+        // No shard may ever be given a field that it cannot read.
+        return new DocumentParser(new Mapping(parsed.fields, parsed.dynamic, meta, 0, 0)).mapping();
     }
 
-    private static void addObject(String prefix, ObjectNode object, List<Mapping.Field> fields) {
-        checkOptions(object, prefix.isEmpty() ? "mappings" : prefix + "*", "properties");
+    private void addObject(String path, ObjectNode object) {
+        String owner = path.isEmpty() ? "mappings" : path;
+        for (var option : object.properties()) {
+            switch (option.getKey()) {
+                case "properties", "enabled" -> {}
+                case "dynamic" -> dynamic.put(path, dynamic(option.getValue(), owner));
+                default -> requireNoEffect(option.getKey(), option.getValue(), owner);
+            }
+        }
+        if (object.has("enabled") && !flag(object, "enabled", owner)) {
+            dynamic.put(path, Mapping.Dynamic.FALSE);
+            return;
+        }
         for (var property :
                 Json.asObject(object.path("properties"), "properties").properties()) {
-            String name = checkedName(prefix + property.getKey());
+            String name = Mapping.checkedName(path.isEmpty() ? property.getKey() : path + "." + property.getKey());
             ObjectNode definition = Json.asObject(property.getValue(), "field [" + name + "]");
-            String type = definition.path("type").asText(definition.has("properties") ? "object" : "");
-            if (type.equals("object")) {
-                addObject(name + ".", definition.without("type"), fields);
+            boolean looksLikeObject =
+                    definition.has("properties") || definition.has("dynamic") || definition.has("enabled");
+            if (definition.path("type").asText(looksLikeObject ? "object" : "").equals("object")) {
+                addObject(name, definition.without("type"));
             } else {
-                fields.add(new Mapping.Field(name, type(name, type)));
-                checkOptions(definition, name, "type");
+                addField(name, definition, Map.of());
             }
-            if (fields.size() > IndexRules.MAX_FIELDS) {
-                throw ErrorCode.BAD_DOCUMENT.error("a mapping may have at most ", IndexRules.MAX_FIELDS, " fields");
-            }
-        }
-    }
-
-    private static void checkOptions(ObjectNode definition, String owner, String mainKey) {
-        for (var option : definition.properties()) {
-            List<String> accepted = OPTIONS.getOrDefault(option.getKey(), List.of());
-            if (!option.getKey().equals(mainKey)
-                    && !accepted.contains(option.getValue().asText())) {
-                throw ErrorCode.BAD_DOCUMENT.error(
-                        "[", option.getKey(), ": ", option.getValue(), "] is not supported in [", owner, "]");
+            if (Math.max(fields.size(), dynamic.size()) > Mapping.MAX_FIELDS) {
+                throw ErrorCode.BAD_DOCUMENT.error("a mapping may have at most ", Mapping.MAX_FIELDS, " fields");
             }
         }
     }
 
-    private static String checkedName(String name) {
-        if (name.length() > MAX_NAME_LENGTH) {
-            throw ErrorCode.BAD_DOCUMENT.error("a field's name may have at most ", MAX_NAME_LENGTH, " characters");
+    /** @param inherited what a sub-field has from its parent */
+    private void addField(String name, ObjectNode definition, Map<FieldOption, String> inherited) {
+        FieldType type = type(name, definition.path("type").asText());
+        Map<FieldOption, String> options = new EnumMap<>(FieldOption.class);
+        options.putAll(inherited);
+        boolean coerced =
+                existing.field(name).map(known -> known.has(FieldOption.COERCE)).orElse(true);
+        set(options, FieldOption.COERCE, definition.has("coerce") ? flag(definition, "coerce", name) : coerced);
+        definition.fieldNames().forEachRemaining(key -> addOption(name, type, definition, key, options));
+        if (type == FieldType.SCALED_FLOAT && !options.containsKey(FieldOption.SCALING_FACTOR)) {
+            throw ErrorCode.BAD_DOCUMENT.error("field [", name, "] needs a scaling_factor");
         }
-        boolean unprintable = name.codePoints()
-                .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE);
-        if (unprintable || Arrays.stream(name.split("\\.", -1)).anyMatch(String::isBlank)) {
-            throw ErrorCode.BAD_DOCUMENT.error("field name [", name, "] has an empty part or an unprintable character");
+        fields.add(new Mapping.Field(name, type, options));
+        Map<FieldOption, String> passedOn = new EnumMap<>(Map.of(FieldOption.SUB_FIELD, ""));
+        set(passedOn, FieldOption.ARRAY, options.containsKey(FieldOption.ARRAY));
+        for (var sub : Json.asObject(definition.path("fields"), "fields").properties()) {
+            if (!inherited.isEmpty() || sub.getKey().contains(".") || fields.size() > Mapping.MAX_FIELDS) {
+                throw refusal("fields", sub.getKey(), name);
+            }
+            String subName = Mapping.checkedName(name + "." + sub.getKey());
+            addField(subName, Json.asObject(sub.getValue(), "field [" + subName + "]"), passedOn);
         }
-        if (Column.HIDDEN.stream().anyMatch(column -> column.name().equals(name))) {
-            throw ErrorCode.BAD_DOCUMENT.error("field name [", name, "] is reserved");
+    }
+
+    private static void addOption(
+            String name, FieldType type, ObjectNode definition, String key, Map<FieldOption, String> options) {
+        JsonNode value = definition.get(key);
+        String text = value.asText();
+        boolean fits = true;
+        switch (key) {
+            case "type", "fields", "coerce" -> {}
+            case "meta" -> {
+                ObjectNode meta = Json.asObject(value, "meta");
+                boolean array = meta.has("array") && flag(meta, "array", name);
+                fits = !array || !options.containsKey(FieldOption.SUB_FIELD) || options.containsKey(FieldOption.ARRAY);
+                set(options, FieldOption.ARRAY, array);
+            }
+            case "ignore_malformed" -> set(options, FieldOption.IGNORE_MALFORMED, flag(definition, key, name));
+            case "ignore_above" -> {
+                fits = (type == FieldType.KEYWORD || type == FieldType.WILDCARD)
+                        && text.matches("\\d{1,10}")
+                        && Long.parseLong(text) <= Integer.MAX_VALUE;
+                options.put(
+                        FieldOption.IGNORE_ABOVE, fits ? Integer.valueOf(text).toString() : "");
+            }
+            case "scaling_factor" -> {
+                fits = type == FieldType.SCALED_FLOAT && value.asDouble() > 0 && Double.isFinite(value.asDouble());
+                options.put(FieldOption.SCALING_FACTOR, Double.toString(value.asDouble()));
+            }
+            case "format" -> {
+                fits = (type == FieldType.DATE || type == FieldType.DATE_NANOS) && text.length() <= LONGEST_OPTION;
+                if (!USUAL_FORMATS.contains(text)) {
+                    options.put(FieldOption.FORMAT, text);
+                }
+            }
+            case "null_value" -> {
+                fits = value.isValueNode() && text.length() <= LONGEST_OPTION;
+                if (!value.isNull()) {
+                    options.put(FieldOption.NULL_VALUE, value.toString());
+                }
+            }
+            default -> requireNoEffect(key, value, name);
         }
-        return name;
+        if (!fits) {
+            throw refusal(key, value, name);
+        }
+    }
+
+    private static void set(Map<FieldOption, String> options, FieldOption option, boolean on) {
+        if (on) {
+            options.put(option, "");
+        }
+    }
+
+    private static boolean flag(ObjectNode definition, String key, String owner) {
+        return switch (definition.get(key).asText()) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw refusal(key, definition.get(key), owner);
+        };
+    }
+
+    private static Mapping.Dynamic dynamic(JsonNode value, String owner) {
+        return switch (value.asText()) {
+            case "true" -> Mapping.Dynamic.TRUE;
+            case "false" -> Mapping.Dynamic.FALSE;
+            case "strict" -> Mapping.Dynamic.STRICT;
+            default -> throw refusal("dynamic", value, owner);
+        };
+    }
+
+    private static void requireNoEffect(String key, JsonNode value, String owner) {
+        if (!WITHOUT_EFFECT.contains(key)
+                && !AS_IT_IS.getOrDefault(key, List.of()).contains(value.toString())) {
+            throw refusal(key, value, owner);
+        }
+    }
+
+    private static CutlineException refusal(String key, Object value, String owner) {
+        return ErrorCode.BAD_DOCUMENT.error("[", key, ": ", value, "] is not supported in [", owner, "]");
     }
 
     private static FieldType type(String field, String name) {
@@ -99,12 +222,58 @@ final class MappingJson {
         List<String> names = types.stream().map(MappingJson::name).toList();
         if (!names.contains(name)) {
             throw ErrorCode.BAD_DOCUMENT.error(
-                    "field [", field, "] has type [", name, "], which is not one of ", names);
+                    "field [",
+                    field,
+                    "] has type [",
+                    name,
+                    "], which is not one of ",
+                    names,
+                    ". {\"enabled\": false} keeps it in _source, with no column");
         }
         return types.get(names.indexOf(name));
     }
 
-    private static String name(FieldType type) {
-        return type.name().toLowerCase(Locale.ROOT);
+    static ObjectNode render(Mapping mapping) {
+        ObjectNode root = Json.object();
+        if (!mapping.meta().isEmpty()) {
+            root.putRawValue("_meta", new RawValue(mapping.meta()));
+        }
+        mapping.dynamic().forEach((path, dynamic) -> nodeAt(root, path).put("dynamic", name(dynamic)));
+        for (Mapping.Field field : mapping.fields()) {
+            ObjectNode node = nodeAt(root, field.path());
+            if (field.has(FieldOption.SUB_FIELD)) {
+                node = node.withObjectProperty("fields")
+                        .putObject(field.name().substring(field.path().length() + 1));
+            }
+            render(field, node.put("type", name(field.type())));
+        }
+        return root;
+    }
+
+    private static void render(Mapping.Field field, ObjectNode node) {
+        if (!field.has(FieldOption.COERCE)) {
+            node.put("coerce", false);
+        }
+        field.options().forEach((option, value) -> {
+            switch (option) {
+                case COERCE, SUB_FIELD -> {}
+                case ARRAY -> node.putObject("meta").put("array", "true");
+                case IGNORE_MALFORMED -> node.put(name(option), true);
+                case FORMAT -> node.put(name(option), value);
+                case IGNORE_ABOVE, NULL_VALUE, SCALING_FACTOR -> node.putRawValue(name(option), new RawValue(value));
+            }
+        });
+    }
+
+    private static ObjectNode nodeAt(ObjectNode root, String path) {
+        ObjectNode node = root;
+        for (String step : path.isEmpty() ? new String[0] : path.split("\\.", -1)) {
+            node = node.withObjectProperty("properties").withObjectProperty(step);
+        }
+        return node;
+    }
+
+    private static String name(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
     }
 }

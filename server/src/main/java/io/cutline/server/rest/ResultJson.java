@@ -7,6 +7,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
@@ -75,6 +76,7 @@ final class ResultJson {
         }
         for (int row = 0; row < batch.rows(); row++) {
             json.writeStartArray();
+<<<<<<< HEAD
             for (int i = 0; i < columns.length; i++) {
                 if (columns[i].isNull(row)) {
                     json.writeNull();
@@ -84,19 +86,49 @@ final class ResultJson {
                 } else {
                     value(json, columns[i], row, zone);
                 }
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            for (Vector column : columns) {
+                if (column.isNull(row)) {
+                    json.writeNull();
+                } else {
+                    value(json, column, row, zone);
+                }
+=======
+            for (Vector column : columns) {
+                value(json, column, row, zone);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
             json.writeEndArray();
         }
     }
 
     private static void value(JsonGenerator json, Vector column, int row, Zone zone) throws IOException {
+        if (column.isNull(row)) {
+            json.writeNull();
+            return;
+        }
         switch (column) {
             case DoubleVector doubles -> json.writeNumber(doubles.values()[row]);
             case LongVector longs -> value(json, longs.type(), longs.values()[row], zone);
             case ObjectVector objects -> {
                 switch (objects.values()[row]) {
+                    case String text when objects.type() == Type.JSON -> json.writeRawValue(text);
                     case String text -> json.writeString(text);
+<<<<<<< HEAD
                     case BigDecimal number -> json.writeNumber(TextFormat.format(Type.NUMERIC, number));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                    case BigDecimal number -> json.writeNumber(number.toPlainString());
+=======
+                    case Float number -> json.writeNumber(number);
+                    case SqlArray array -> {
+                        json.writeStartArray();
+                        for (int i = 0; i < array.size(); i++) {
+                            value(json, array.elements(), i, zone);
+                        }
+                        json.writeEndArray();
+                    }
+                    case BigDecimal number -> json.writeNumber(number.toPlainString());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                     case Object other -> json.writeString(TextFormat.format(objects.type(), other));
                 }
             }

@@ -6,7 +6,10 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.ErrorCode;
 import io.cutline.server.http.Json;
+import java.time.Duration;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /** An index's settings as JSON. Keys may be nested or dotted, with or without {@code index}, and numbers may be strings. */
 final class SettingsJson {
@@ -17,6 +20,18 @@ final class SettingsJson {
     private static final String REFRESH = "refresh_interval";
     private static final String NEVER = "-1";
     private static final String MAX_TERMS = "max_terms_count";
+    private static final String GC_DELETES = "gc_deletes";
+
+    /**
+     * OpenSearch's settings for its own storage, caches and searches, and what it says of an index that it describes. An analyzer
+     * changes nothing until a field names it, unless it is the default one.
+     */
+    private static final Pattern WITHOUT_EFFECT =
+            Pattern.compile("uuid|provided_name|creation_date|current_groups|codec|priority|hidden"
+                    + "|auto_expand_replicas|number_of_routing_shards|number_of_search_replicas|max_[a-z_]+(?<!max_terms_count)"
+                    + "|(version|codec|replication|translog|merge|store|soft_deletes|search|indexing|queries|requests|query|sort"
+                    + "|routing|unassigned|similarity|highlight|shard)\\..+|mapping\\.[a-z_]+\\.limit"
+                    + "|analysis\\.(?!analyzer\\.default).+");
 
     /** No setting's is as long. A key is copied into each key below it. */
     private static final int MAX_KEY_LENGTH = 64;
@@ -26,7 +41,9 @@ final class SettingsJson {
     private static ObjectNode flat(JsonNode settings) {
         ObjectNode flat = Json.object();
         flatten("", Json.asObject(settings, "settings"), flat);
-        Json.allowOnly(flat, "settings", SHARDS, REPLICAS, GROUPS, REFRESH, MAX_TERMS);
+        flat.properties()
+                .removeIf(setting -> WITHOUT_EFFECT.matcher(setting.getKey()).matches());
+        Json.allowOnly(flat, "settings", SHARDS, REPLICAS, GROUPS, REFRESH, MAX_TERMS, GC_DELETES);
         // Clients send this, but every write is readable as soon as it is applied. It is checked, and not kept.
         if (flat.hasNonNull(REFRESH) && !flat.get(REFRESH).asText().equals(NEVER)) {
             TimeValue.parse(REFRESH, flat.get(REFRESH).asText());
@@ -34,23 +51,33 @@ final class SettingsJson {
         return flat;
     }
 
-    /** The number of replicas that a change of settings asks for, if any. The others may only be given as they are. */
-    static OptionalInt changedReplicas(ObjectNode body, IndexInfo index) {
+    /** What a change of settings asks for. */
+    record Change(OptionalInt replicas, OptionalInt groups) {}
+
+    /** The other settings may only be given as they are. */
+    static Change change(ObjectNode body, IndexInfo index) {
         ObjectNode flat = flat(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
         IndexSettings now = index.settings();
-        if (flat.hasNonNull(GROUPS)
-                && groups(flat) != now.groups()
-                && groups(flat) != index.groups().size()) {
-            throw ErrorCode.UNSUPPORTED.error(
-                    GROUPS,
-                    " cannot be changed, since groups do not split or merge. Create an index with the number that you want,",
-                    " and copy the documents to it");
-        }
         requireUnchanged(flat, SHARDS, now.shards());
         requireUnchanged(flat, MAX_TERMS, now.maxTermsCount());
-        return flat.has(REPLICAS)
-                ? OptionalInt.of(integer(flat, REPLICAS, IndexSettings.DEFAULT.replicas()))
-                : OptionalInt.empty();
+        // Checks both before either is changed.
+        IndexSettings asked =
+                now.withGroups(groups(flat)).withReplicas(integer(flat, REPLICAS, IndexSettings.DEFAULT.replicas()));
+        index.requireNoMerge(asked.groups());
+        return new Change(
+                flat.has(REPLICAS) ? OptionalInt.of(asked.replicas()) : OptionalInt.empty(),
+                flat.has(GROUPS) ? OptionalInt.of(asked.groups()) : OptionalInt.empty());
+    }
+
+    /** Empty if the settings do not name {@code gc_deletes}, and 0 if they unset it. */
+    static OptionalLong keepDeletesMillis(JsonNode body) {
+        ObjectNode flat = flat(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
+        if (!flat.has(GC_DELETES)) {
+            return OptionalLong.empty();
+        }
+        JsonNode time = flat.get(GC_DELETES);
+        return OptionalLong.of(
+                time.isNull() ? 0 : TimeValue.parse(GC_DELETES, time.asText()).toMillis());
     }
 
     private static void requireUnchanged(ObjectNode flat, String name, int value) {
@@ -90,6 +117,10 @@ final class SettingsJson {
                 .put("current_groups", Integer.toString(index.groups().size()))
                 .put(MAX_TERMS, Integer.toString(settings.maxTermsCount()))
                 .put("uuid", index.uuid().toString());
+        long keepDeletes = index.mapping().keepDeletesMillis();
+        if (keepDeletes > 0) {
+            json.withObjectProperty("index").put(GC_DELETES, TimeValue.format(Duration.ofMillis(keepDeletes)));
+        }
         return json;
     }
 

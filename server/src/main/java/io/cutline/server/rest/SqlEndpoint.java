@@ -12,6 +12,7 @@ import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import io.cutline.sql.CopyResult;
+import io.cutline.sql.CursorCommand;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -117,6 +119,11 @@ public final class SqlEndpoint {
             throw ErrorCode.BAD_REQUEST.error(
                     "the query takes ", types.size(), " parameters, but ", params.size(), " were given");
         }
+        session.chargeParameters(IntStream.range(0, params.size())
+                .filter(i -> types.get(i).isArray())
+                .mapToLong(i ->
+                        DigitCount.bytesToRead(types.get(i), text(params.get(i)).length()))
+                .sum());
         DigitCount digits = new DigitCount();
         List<Object> values = IntStream.range(0, params.size())
                 .mapToObj(i -> params.get(i).isNull()
@@ -128,10 +135,17 @@ public final class SqlEndpoint {
             if (result instanceof CopyResult) {
                 throw ErrorCode.UNSUPPORTED.error("COPY needs the PostgreSQL protocol; here, send the query alone");
             }
+<<<<<<< HEAD
             // explain_cut gains each shard's sequence number, by which an answer can be checked. It is off because that
             // adds a number for every shard to each reply, a cost that was not measured. Ask for it to replay an
             // answer.
             // See journal/benchmark.md.
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+            if (result instanceof CursorCommand) {
+                throw ErrorCode.UNSUPPORTED.error("cursors need the PostgreSQL protocol; here, send the query alone");
+            }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             ResultJson.write(
                     json,
                     result,
@@ -143,6 +157,13 @@ public final class SqlEndpoint {
 
     /** An escape can spell half a surrogate pair, which would reach other nodes as a question mark, and match one. */
     private static String text(JsonNode value) {
+        if (value.isArray()) {
+            return value.valueStream()
+                    .map(item -> item.isNull()
+                            ? "NULL"
+                            : '"' + text(item).replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+                    .collect(Collectors.joining(",", "{", "}"));
+        }
         String text = value.asText();
         if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
             throw ErrorCode.INVALID_ENCODING.error("a string holds half of a surrogate pair");
@@ -150,8 +171,19 @@ public final class SqlEndpoint {
         return text;
     }
 
-    /** A parameter is typed as a literal would be, so a string or a null takes its type from where it stands. */
+    /** A parameter is typed as a literal would be, so a string, a null or an array takes its type from where it stands. */
     private static Type literalType(JsonNode param) {
+<<<<<<< HEAD
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        if (param.isContainerNode()) {
+            throw ErrorCode.BAD_REQUEST.error("a parameter must be a string, a number, a boolean or null");
+        }
+=======
+        if (param.isObject() || param.valueStream().anyMatch(JsonNode::isContainerNode)) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "a parameter must be a string, a number, a boolean, null, or an array of those");
+        }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         if (param.isIntegralNumber() && param.canConvertToLong()) {
             return param.canConvertToInt() ? Type.INTEGER : Type.BIGINT;
         }

@@ -68,7 +68,15 @@ final class UpdateBody {
     /** The client's own bytes for the object that the parser is at, so that no number is rounded on the way. */
     private static byte[] slice(JsonParser parser, byte[] body) throws IOException {
         require(parser.isExpectedStartObjectToken(), "doc and upsert must be JSON objects");
+<<<<<<< HEAD
         int start = (int) parser.currentLocation().getCharOffset() - 1;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        int start = (int) parser.currentLocation().getByteOffset() - 1;
+=======
+        int start = (int) parser.currentLocation().getByteOffset() - 1;
+        // Finding duplicates here would keep every key. The shard finds them, and limits their number.
+        parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         parser.skipChildren();
         return Arrays.copyOfRange(body, start, (int) parser.currentLocation().getCharOffset());
     }

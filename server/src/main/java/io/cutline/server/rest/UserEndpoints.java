@@ -2,57 +2,88 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.AccessChange;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Limit;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
-import io.cutline.server.security.Users;
-import io.cutline.server.security.Verifier;
+import io.cutline.server.security.Directory;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
-/** The users of a secured cluster. A password is hashed here, and goes no further. */
+/** The users and roles of a secured cluster. */
 public final class UserEndpoints {
-    private final Users users;
-    private final Admin admin;
+    private final Directory directory;
 
-    public UserEndpoints(Users users, Admin admin) {
-        this.users = users;
-        this.admin = admin;
+    public UserEndpoints(Directory directory) {
+        this.directory = directory;
     }
 
     public void addTo(Router router) {
-        router.add("GET", "/_security/user", _ -> list());
+        router.add("GET", "/_security/user", _ -> listUsers());
         router.add(
                 "PUT POST",
                 "/_security/user/{name}",
-                request -> put(request.segment("name"), request, "password", "rights"));
-        router.add("DELETE", "/_security/user/{name}", this::delete);
+                request -> putUser(request.segment("name"), request, "password", "rights", "roles"));
+        router.add(
+                "DELETE",
+                "/_security/user/{name}",
+                request -> make(new AccessChange.DeleteUser(request.segment("name"))));
+        router.add("GET", "/_security/role", _ -> listRoles());
+        router.add("PUT POST", "/_security/role/{name}", this::putRole);
+        router.add(
+                "DELETE",
+                "/_security/role/{name}",
+                request -> make(new AccessChange.DeleteRole(request.segment("name"))));
         router.forAnyUser()
+                .audited()
                 .add(
                         "PUT POST",
                         "/_security/_password",
-                        request -> put(request.caller().name(), request, "password"));
+                        request -> putUser(request.caller().name(), request, "password"));
     }
 
-    private Reply list() {
+    private Reply listUsers() {
         ObjectNode json = Json.object();
-        users.all().forEach((name, user) -> {
-            ObjectNode rights = json.putObject(name).putObject("rights");
-            user.rights().byPattern().forEach((pattern, right) -> rights.put(pattern, right.label()));
+        directory
+                .users()
+                .all()
+                .users()
+                .forEach((name, user) -> user.roles()
+                        .forEach(withRights(json.putObject(name), user.rights()).putArray("roles")::add));
+        return Reply.of(200, json);
+    }
+
+    private Reply listRoles() {
+        ObjectNode json = Json.object();
+        directory.users().all().roles().forEach((name, role) -> {
+            ObjectNode limits = withRights(json.putObject(name), role.rights()).putObject("limits");
+            role.limits().forEach((resource, value) -> limits.put(resource.label(), resource.print(value)));
         });
         return Reply.of(200, json);
     }
 
-    private Reply put(String name, Request request, String... keys) {
+    private static ObjectNode withRights(ObjectNode holder, Rights rights) {
+        ObjectNode json = holder.putObject("rights");
+        rights.byPattern().forEach((pattern, right) -> json.put(pattern, right.label()));
+        return holder;
+    }
+
+    private Reply putUser(String name, Request request, String... keys) {
         ObjectNode body = request.json();
         Json.allowOnly(body, "a user", keys);
+<<<<<<< HEAD
         boolean replaces = users.mayExist(changeable(name));
         admin.putUser(
                         name,
@@ -63,9 +94,38 @@ public final class UserEndpoints {
         if (replaces) {
             users.awaitKnown();
         }
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        admin.putUser(
+                        changeable(name),
+                        Optional.ofNullable(body.get("password")).map(UserEndpoints::verifier),
+                        Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights))
+                .join();
+=======
+        return make(new AccessChange.PutUser(
+                name,
+                AccessChange.Expect.ANYTHING,
+                Optional.ofNullable(body.get("password")).map(this::verifier),
+                Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights),
+                Optional.ofNullable(body.get("roles")).map(UserEndpoints::roles)));
+    }
+
+    private Reply putRole(Request request) {
+        ObjectNode body = request.json();
+        Json.allowOnly(body, "a role", "rights", "limits");
+        return make(new AccessChange.PutRole(
+                request.segment("name"),
+                AccessChange.Expect.ANYTHING,
+                Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights),
+                body.has("limits") ? limits(body.get("limits")) : Map.of()));
+    }
+
+    private Reply make(AccessChange change) {
+        directory.change(List.of(change));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return Reply.acknowledged();
     }
 
+<<<<<<< HEAD
     private Reply delete(Request request) {
         String name = changeable(request.segment("name"));
         if (!users.mayExist(name)) {
@@ -86,10 +146,46 @@ public final class UserEndpoints {
     }
 
     private static String verifier(JsonNode password) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private Reply delete(Request request) {
+        admin.deleteUser(changeable(request.segment("name"))).join();
+        return Reply.acknowledged();
+    }
+
+    private String changeable(String name) {
+        Users.checkName(name);
+        if (users.isFirst(name)) {
+            throw ErrorCode.BAD_REQUEST.error("[", name, "] is the first user, whom only `cutline security` changes");
+        }
+        return name;
+    }
+
+    private static String verifier(JsonNode password) {
+=======
+    private String verifier(JsonNode password) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         if (!password.isTextual()) {
             throw ErrorCode.BAD_REQUEST.error("a password must be a string");
         }
-        return Verifier.of(password.asText()).format();
+        return directory.hash(password.asText());
+    }
+
+    private static Set<String> roles(JsonNode json) {
+        if (!json.isArray() || !json.valueStream().allMatch(JsonNode::isTextual)) {
+            throw ErrorCode.BAD_REQUEST.error("roles must be an array of names");
+        }
+        return json.valueStream().map(JsonNode::asText).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** They replace all that the role had, so those that are left out are set to none. */
+    private static Map<Limit.Resource, Long> limits(JsonNode json) {
+        Map<Limit.Resource, Long> limits = new EnumMap<>(Limit.Resource.class);
+        Arrays.stream(Limit.Resource.values()).forEach(resource -> limits.put(resource, 0L));
+        Json.asObject(json, "limits").forEachEntry((label, value) -> {
+            Limit.Resource resource = Limit.Resource.named(label);
+            limits.put(resource, resource.parse(value.asText()));
+        });
+        return limits;
     }
 
     private static Rights rights(JsonNode json) {
@@ -102,7 +198,7 @@ public final class UserEndpoints {
         return Arrays.stream(Right.values())
                 .filter(right -> right.label().equals(label))
                 .findFirst()
-                .orElseThrow(
-                        () -> ErrorCode.BAD_REQUEST.error("a right is read, write or admin, and not [", label, "]"));
+                .orElseThrow(() ->
+                        ErrorCode.BAD_REQUEST.error("a right is monitor, read, write or admin, and not [", label, "]"));
     }
 }

@@ -11,6 +11,7 @@ import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
 import io.cutline.server.rest.SqlEndpoint;
+import io.cutline.server.security.AuditLog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -58,7 +59,8 @@ class HttpProtocolTest {
                     }
                 }));
         new SqlEndpoint(sessions).addTo(router);
-        var protocol = new HttpProtocol(router, budget, new SimpleMeterRegistry(), new Authenticator.Open());
+        var protocol =
+                new HttpProtocol(router, budget, new SimpleMeterRegistry(), new Authenticator.Open(), AuditLog.OFF);
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,
@@ -92,6 +94,7 @@ class HttpProtocolTest {
 
     @Test
     void aClientThatReadsSteadilyKeepsItsReplyHoweverLong() throws IOException, InterruptedException {
+<<<<<<< HEAD
         clock = () -> 0;
         post("/long", "x".repeat(400 << 10));
         for (int megabyte = 1; megabyte <= 40; megabyte++) {
@@ -118,6 +121,16 @@ class HttpProtocolTest {
         clock = Duration.ofMillis(1500)::toNanos;
         try (Budget.Share other = budget.newShare()) {
             assertThatThrownBy(() -> other.grow(900 << 10)).hasMessageContaining("try again");
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+        post("/long", "x".repeat(400 << 10));
+        for (int megabyte = 0; megabyte < 50; megabyte++) {
+            assertThat(socket.getInputStream().readNBytes(1 << 20).length).isEqualTo(1 << 20);
+            Thread.sleep(40);
+            try (Budget.Share other = budget.newShare()) {
+                assertThatThrownBy(() -> other.grow(900 << 10)).hasMessageContaining("try again");
+            }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 

@@ -7,6 +7,7 @@ import io.cutline.core.settings.NodeSetting;
 import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
+import io.cutline.server.security.AuditLog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -35,7 +36,13 @@ class PgProtocolTest {
 
     @BeforeEach
     void listen() throws IOException {
+<<<<<<< HEAD
         var protocol = new PgProtocol(sessions, ofShort, budget, new SimpleMeterRegistry(), Optional.empty());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry(), Optional.empty());
+=======
+        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry(), Optional.empty(), AuditLog.OFF);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,

@@ -8,6 +8,7 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
+import io.cutline.server.security.AuditLog;
 import io.cutline.server.security.Authority;
 import io.cutline.server.security.Credentials;
 import io.cutline.server.security.FirstUser;
@@ -79,11 +80,17 @@ class ScramTest implements Catalog {
 
     private int listen(Security secured) throws IOException {
         var protocol = new PgProtocol(
+<<<<<<< HEAD
                 new FakeSessions(),
                 new Budget(1 << 20),
                 new Budget(1 << 20),
                 new SimpleMeterRegistry(),
                 Optional.of(secured));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                new FakeSessions(), new Budget(1 << 20), new SimpleMeterRegistry(), Optional.of(secured));
+=======
+                new FakeSessions(), new Budget(1 << 20), new SimpleMeterRegistry(), Optional.of(secured), AuditLog.OFF);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,

@@ -43,7 +43,7 @@ class BulkParserTest {
                 "{\"index\":{\"_id\":\"\"}}\n{}",
                 "{\"index\":{\"_id\":\"\\ud800\"}}\n{}",
                 "{\"index\":{\"_id\":[1]}}\n{}",
-                "{\"index\":{\"_id\":\"1\",\"routing\":\"r\"}}\n{}",
+                "{\"index\":{\"_id\":\"1\",\"pipeline\":\"p\"}}\n{}",
                 "{\"index\":{\"_id\":\"1\",\"if_seq_no\":1}}\n{}",
                 "{\"index\":{\"_id\":\"1\"\n{\"delete\":{\"_id\":\"a source that looks like an action\"}}",
                 "{\"index\":{},\"delete\":{}}\n{}",
@@ -78,6 +78,7 @@ class BulkParserTest {
     }
 
     @Test
+<<<<<<< HEAD
     void theKeysOfAnUpdateAndTheValuesOfAnActionAreNotKept() {
         String keys =
                 IntStream.range(0, 500_000).mapToObj(i -> "\"" + i + "\":0").collect(Collectors.joining(","));
@@ -91,11 +92,31 @@ class BulkParserTest {
             BulkParser.parse(body, "default", new Budget(1 << 20).newShare(), (_, _) -> {});
             assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8L * body.length);
         }
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    void theCopiesOfDocumentsAreCharged() {
+        String bulk = ("{\"index\":{}}\n" + " ".repeat(1 << 20) + "{}\n").repeat(21);
+        assertThatThrownBy(() -> parse(bulk)).hasMessageContaining("cutline.memory");
+    }
+
+    @Test
+    void anUpdatesKeysAreNotKeptWhileItIsSkipped() {
+        // Were they, this duplicate would be found here. It is the shard that refuses it.
+        String update = "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{\"a\":{\"b\":1,\"b\":2}}%s}\n";
+        assertThat(parse(update.formatted(""))).doesNotContain("400");
+        assertThat(parse(update.formatted(",\"doc\":{}"))).containsExactly("400");
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private static List<String> parse(String body) {
+<<<<<<< HEAD
         return BulkParser.parse(
                         body.getBytes(StandardCharsets.UTF_8), "default", new Budget(1 << 20).newShare(), (_, _) -> {})
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        return BulkParser.parse(body.getBytes(StandardCharsets.UTF_8), "default", new Budget(1 << 20).newShare())
+=======
+        return BulkParser.parse(body.getBytes(StandardCharsets.UTF_8), "default", new Budget(20 << 20).newShare())
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 .stream()
                 .map(item -> switch (item) {
                     case BulkItem.Valid valid ->

@@ -3,11 +3,20 @@ package io.cutline.shard.column;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+<<<<<<< HEAD
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
 /** The codes and postings of one field in one memtable or segment. Any thread may ask, and the first to ask builds. */
 public final class CachedColumn {
+    /** Sorting a column costs about as much as scanning it so many times. */
+    private static final int SCANS_PER_SORT = 8;
+
     private final ColumnCache cache;
     private final SharedField field;
     private final ColumnSource source;
@@ -21,10 +30,11 @@ public final class CachedColumn {
 
     private volatile long usedAtTick;
     private volatile long postingsUsedAtTick;
+    private final AtomicLong avoidableRows = new AtomicLong();
     private boolean codesWereShed;
     private boolean postingsWereShed;
     private Codes.Builder codesBuilder;
-    private Postings.Builder postingsBuilder;
+    private ChainedPostings.Builder postingsBuilder;
     private volatile long chargedBytes;
     private boolean released;
 
@@ -71,6 +81,21 @@ public final class CachedColumn {
             cache.trim();
         }
         return known;
+    }
+
+    /** Says that a scan for a range visited so many rows, most of which postings would have spared it. */
+    public void noteAvoidable(long rows) {
+        avoidableRows.addAndGet(rows);
+    }
+
+    /** A segment's postings, if it has them, or once the scans without them have cost as much as they will. */
+    public Optional<SortedPostings> postingsForRanges() {
+        boolean pays = avoidableRows.get() >= (long) SCANS_PER_SORT * source.rows();
+        return source.isSealed()
+                        && (postings != null || pays)
+                        && postings(source.rows()) instanceof SortedPostings sorted
+                ? Optional.of(sorted)
+                : Optional.empty();
     }
 
     /** The source has left the shard. Readers that still hold it keep the arrays, outside the budget. */
@@ -127,7 +152,7 @@ public final class CachedColumn {
             throw new UncheckedIOException(e);
         }
         codesBuilder = sealed ? null : builder;
-        codes = builder.build();
+        codes = sealed ? builder.pack() : builder.build();
         charge();
         return codes;
     }
@@ -135,10 +160,10 @@ public final class CachedColumn {
     private synchronized Postings buildPostings() {
         Codes column = buildCodes();
         if (column != null && (postings == null || postings.rows() < column.size())) {
-            Postings.Builder builder =
-                    postingsBuilder != null ? postingsBuilder : new Postings.Builder(column.dictionary());
-            postingsBuilder = codesBuilder == null ? null : builder;
-            postings = builder.catchUp(column);
+            if (codesBuilder != null && postingsBuilder == null) {
+                postingsBuilder = new ChainedPostings.Builder(column.dictionary());
+            }
+            postings = codesBuilder == null ? SortedPostings.of(column) : postingsBuilder.catchUp(column);
             charge();
         }
         return postings;
@@ -148,7 +173,7 @@ public final class CachedColumn {
     synchronized void moveOffHeap(OffHeapCache offHeapCache) {
         if (codes != null && source.isSealed() && !released && offHeapCache.hasRoomFor(chargedBytes)) {
             codes = codes.offHeap(offHeapCache);
-            postings = postings == null ? null : postings.offHeap(offHeapCache);
+            postings = postings instanceof SortedPostings sorted ? sorted.offHeap(offHeapCache) : postings;
             charge();
         }
     }
@@ -174,6 +199,7 @@ public final class CachedColumn {
     }
 
     synchronized void evict() {
+        avoidableRows.set(0);
         codes = null;
         postings = null;
         codesBuilder = null;

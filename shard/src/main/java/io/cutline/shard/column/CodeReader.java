@@ -7,6 +7,9 @@ public interface CodeReader {
 
     boolean isNull(int row);
 
+    /** Keeps, in place, the rows that are NULL, or those that are not, and counts them. */
+    int keepByNull(boolean wanted, int[] rows, int count);
+
     /** False only if no row is NULL. */
     boolean hasNulls();
 

@@ -14,6 +14,7 @@ public final class CodeSet {
 
     private static final int RANGE_PER_CODE = 512;
     private static final int HASHED_BITS_PER_CODE = 32;
+    private static final int ROWS_AT_ONCE = 256;
     private static final int MIN_BITS = 1 << 12;
     private static final int MAX_BITS = 1 << 29;
 
@@ -73,11 +74,18 @@ public final class CodeSet {
 
     /** Writes the rows from {@code from} up to {@code to} whose codes are in the set, and counts them. NULL is ignored. */
     public int select(Codes column, int from, int to, int[] rows) {
+        long[] read = new long[Math.min(to - from, ROWS_AT_ONCE)];
         int count = 0;
-        for (int row = from; row < to; row++) {
-            if (hasBit(column.get(row))) {
-                rows[count++] = row;
+        for (int first = from; first < to; first += read.length) {
+            int some = Math.min(read.length, to - first);
+            column.readFrom(first, some, read);
+            for (int i = 0; i < some; i++) {
+                rows[count] = first + i;
+                count += hasBit(read[i]) ? 1 : 0;
             }
+        }
+        if (bitsAreProof(column)) {
+            return count;
         }
         // Confirming in a second pass keeps the first to a few instructions a row.
         int kept = 0;
@@ -87,6 +95,12 @@ public final class CodeSet {
             }
         }
         return kept;
+    }
+
+    /** Whether no two codes of the set and the column together share their low bits. */
+    private boolean bitsAreProof(Codes column) {
+        long range = Math.max(max, column.max()) - Math.min(min, column.min());
+        return !hashed && Long.compareUnsigned(range, (long) Long.SIZE * bits.length) < 0;
     }
 
     private boolean hasBit(long code) {

@@ -1,26 +1,27 @@
 package io.cutline.shard.column;
 
-import java.nio.IntBuffer;
-import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
 /**
  * One column of a run of rows. It is immutable, though it shares arrays with a builder that may go on past its size.
  *
- * <p>Codes that all lie near the first take four bytes each. A NULL row holds an arbitrary code.
+ * <p>While it may grow, a code takes four bytes if all lie near the first, and otherwise eight. Then it is packed into as few bits
+ * as it needs. A NULL row holds an arbitrary code.
  */
 public final class Codes implements CodeReader {
-    /** Each block of this many rows knows its lowest and highest code. */
+    /** Each block of this many rows knows its lowest and highest code, except in a packed column of keywords. */
     public static final int BLOCK_ROWS = 64;
 
     private final int size;
     private final long base;
-    // One of these four holds the rows.
+    // One of these three holds the rows.
     private final int[] narrow;
     private final long[] wide;
-    private final IntBuffer narrowOffHeap;
-    private final LongBuffer wideOffHeap;
+    private final PackedArray packed;
+    private final Packing packing;
+    /** Whether a packed code counts from the lowest of its block, and not from the packing's base. */
+    private final boolean byBlock;
 
     private final long[] nullsByBlock;
     private final long[] mins;
@@ -35,8 +36,9 @@ public final class Codes implements CodeReader {
         base = built.base;
         narrow = built.narrow;
         wide = built.wide;
-        narrowOffHeap = null;
-        wideOffHeap = null;
+        packed = null;
+        packing = null;
+        byBlock = false;
         // The last block may go on changing, so what is kept by block is copied.
         nullsByBlock = built.anyNull ? Arrays.copyOf(built.nullsByBlock, blocks) : null;
         mins = Arrays.copyOf(built.mins, blocks);
@@ -46,24 +48,59 @@ public final class Codes implements CodeReader {
         dictionary = built.dictionary;
     }
 
-    private Codes(Codes onHeap, OffHeapCache offHeapCache) {
-        size = onHeap.size;
-        base = onHeap.base;
+    private Codes(Codes same, PackedArray packed, Packing packing, boolean byBlock) {
+        this.packed = packed;
+        this.packing = packing;
+        this.byBlock = byBlock;
+        size = same.size;
+        base = 0;
         narrow = null;
         wide = null;
-        narrowOffHeap = onHeap.narrow == null ? null : offHeapCache.put(onHeap.narrow);
-        wideOffHeap = onHeap.wide == null ? null : offHeapCache.put(onHeap.wide);
-        nullsByBlock = onHeap.nullsByBlock;
-        mins = onHeap.mins;
-        maxes = onHeap.maxes;
-        min = onHeap.min;
-        max = onHeap.max;
-        dictionary = onHeap.dictionary;
+        nullsByBlock = same.nullsByBlock;
+        min = same.min;
+        max = same.max;
+        dictionary = same.dictionary;
+        mins = dictionary == null ? same.mins : null;
+        maxes = dictionary == null ? same.maxes : null;
     }
 
-    /** The same, with only what is known of each block left on the heap. */
+    /** To count from each block's lowest costs a second cache miss, so it is done only where it saves a good part. */
+    private Codes pack() {
+        Packing.Builder found = new Packing.Builder();
+        showTo(found);
+        Packing whole = found.build();
+        long widest = 0;
+        for (int block = 0; block < mins.length; block++) {
+            widest |= mins[block] < maxes[block] ? whole.steps(maxes[block] - mins[block]) : 0;
+        }
+        int blockBits = Packing.bitsFor(widest);
+        if (dictionary == null && whole.table() == null && blockBits < whole.bits() - whole.bits() / 8) {
+            IntToLongFunction fromBlock = row -> isNull(row) ? 0 : whole.steps(get(row) - mins[row / BLOCK_ROWS]);
+            return new Codes(this, PackedArray.of(size, blockBits, fromBlock), whole, true);
+        }
+        IntToLongFunction fromBase = row -> isNull(row) ? 0 : whole.encode(get(row));
+        return new Codes(this, PackedArray.of(size, whole.bits(), fromBase), whole, false);
+    }
+
+    /** Has the builder make room for all these codes. */
+    public void showTo(Packing.Builder builder) {
+        if (min > max) {
+            return;
+        }
+        if (packing != null || dictionary != null) {
+            builder.addAll(packing != null ? packing : Packing.between(min, max));
+            return;
+        }
+        for (int row = 0; row < size; row++) {
+            if (!isNull(row)) {
+                builder.add(get(row));
+            }
+        }
+    }
+
+    /** The same, with only what is known of each block left on the heap, if it is packed. */
     Codes offHeap(OffHeapCache offHeapCache) {
-        return narrow == null && wide == null ? this : new Codes(this, offHeapCache);
+        return packed == null ? this : new Codes(this, packed.offHeap(offHeapCache), packing, byBlock);
     }
 
     public static int blocks(int rows) {
@@ -75,26 +112,62 @@ public final class Codes implements CodeReader {
     }
 
     public long get(int row) {
-        if (narrow != null) {
-            return base + narrow[row];
+        if (packed != null) {
+            return byBlock ? mins[row >>> 6] + packed.get(row) * packing.step() : packing.decode(packed.get(row));
         }
-        return wide != null ? wide[row] : getOffHeap(row);
+        return narrow != null ? base + narrow[row] : wide[row];
     }
 
     @Override
     public void read(int[] rows, int count, long[] into, int offset) {
-        for (int i = 0; i < count; i++) {
-            into[offset + i] = get(rows[i]);
+        if (packed == null) {
+            for (int i = 0; i < count; i++) {
+                into[offset + i] = narrow != null ? base + narrow[rows[i]] : wide[rows[i]];
+            }
+            return;
+        }
+        packed.read(rows, count, into, offset);
+        if (!byBlock) {
+            packing.decode(into, offset, offset + count);
+        }
+        for (int i = 0; byBlock && i < count; i++) {
+            into[offset + i] = mins[rows[i] >>> 6] + into[offset + i] * packing.step();
         }
     }
 
-    private long getOffHeap(int row) {
-        return narrowOffHeap != null ? base + narrowOffHeap.get(row) : wideOffHeap.get(row);
+    /** As {@link #read}, for {@code count} rows in a row. */
+    public void readFrom(int first, int count, long[] into) {
+        if (packed == null) {
+            for (int i = 0; i < count; i++) {
+                into[i] = narrow != null ? base + narrow[first + i] : wide[first + i];
+            }
+            return;
+        }
+        packed.readFrom(first, count, into);
+        if (!byBlock) {
+            packing.decode(into, 0, count);
+        }
+        for (int i = 0; byBlock && i < count; i++) {
+            into[i] = mins[(first + i) >>> 6] + into[i] * packing.step();
+        }
     }
 
     @Override
     public boolean isNull(int row) {
         return nullsByBlock != null && (nullsByBlock[row >>> 6] >>> row & 1) != 0;
+    }
+
+    @Override
+    public int keepByNull(boolean wanted, int[] rows, int count) {
+        if (nullsByBlock == null) {
+            return wanted ? 0 : count;
+        }
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            rows[kept] = rows[i];
+            kept += isNull(rows[i]) == wanted ? 1 : 0;
+        }
+        return kept;
     }
 
     @Override
@@ -135,9 +208,23 @@ public final class Codes implements CodeReader {
         return dictionary != null ? dictionary.size() : Math.max(0, (double) max - min + 1);
     }
 
-    /** How many rows have a code of at most {@code code}, in a column whose codes rise. */
+    /** How many rows have a code of at most {@code code}, in a column of numbers that rise strictly. */
     public int countThrough(long code) {
-        return code >= max ? size : countThrough(this::get, code < min ? 0 : size, code);
+        if (code >= max || code < min) {
+            return code >= max ? size : 0;
+        }
+        int found = Arrays.binarySearch(mins, code);
+        int low = BLOCK_ROWS * (found >= 0 ? found : ~found - 1);
+        int high = Math.min(size, low + BLOCK_ROWS);
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (get(middle) <= code) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     public static int countThrough(IntToLongFunction rising, int size, long code) {
@@ -159,7 +246,9 @@ public final class Codes implements CodeReader {
         return 160
                 + (narrow == null ? 0 : 4L * narrow.length)
                 + (wide == null ? 0 : 8L * wide.length)
-                + 24L * mins.length;
+                + (packed == null ? 0 : packed.bytes())
+                + (mins == null ? 0 : 16L * mins.length)
+                + (nullsByBlock == null ? 0 : 8L * nullsByBlock.length);
     }
 
     /** Appends rows, for one thread at a time. */
@@ -233,6 +322,11 @@ public final class Codes implements CodeReader {
 
         public Codes build() {
             return new Codes(this);
+        }
+
+        /** As {@link #build}, for when no more rows will come. */
+        public Codes pack() {
+            return build().pack();
         }
 
         public long get(int row) {

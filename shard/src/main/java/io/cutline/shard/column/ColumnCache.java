@@ -1,6 +1,7 @@
 package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
@@ -10,6 +11,8 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,18 +20,25 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Keeps a node's column arrays, postings and dictionaries within what the memory pool allows. Its time is counted in ticks of about a second. */
-public final class ColumnCache {
+public final class ColumnCache implements Dictionaries {
     private static final int TICKS_BETWEEN_SWEEPS = 60;
     private static final int TICKS_UNTIL_IDLE = 3600;
     private static final int SMALL_DICTIONARY = 1024;
 
-    /** Until columns take more than one part in this many of the budget, even those that projections replace are kept, to fall back on. */
+    /** Until columns take more than one part in this many of the budget, even those that small projections replace are kept, to fall back on. */
     private static final int SPARE_SHARE = 4;
 
+<<<<<<< HEAD
     /** Text that projections have followed cannot be taken back, so it has only one part in this many of the budget. */
     private static final int PROJECTED_TEXT_SHARE = 4;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** Columns are built ahead of need only while the cache takes less than one part in this many of the budget. */
+    private static final int SPECULATIVE_SHARE = 16;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     private final ChildPool heap;
     private final OffHeapCache offHeapCache;
@@ -78,6 +88,23 @@ public final class ColumnCache {
         return field;
     }
 
+    /**
+     * Has new segments build every column of an index that no scan has read yet, so that its first queries do not all wait for that.
+     * The columns that no scan asks for are dropped soon after the first that is, or as soon as they are no longer few bytes.
+     */
+    public synchronized void speculate(UUID index, Mapping mapping, long firstRowsBytes) {
+        if (hasRoomToSpeculate(firstRowsBytes) && askedFields(index).isEmpty()) {
+            mapping.fields().stream()
+                    .map(Mapping.Field::column)
+                    .filter(column -> !column.fullText() && !column.type().isArray())
+                    .forEach(column -> addField(new FieldName(index, column)).speculateAt(tick()));
+        }
+    }
+
+    private boolean hasRoomToSpeculate(long moreBytes) {
+        return moreBytes + bytes() + offHeapBytes() < budgetBytes / SPECULATIVE_SHARE;
+    }
+
     private synchronized SharedField addField(FieldName name) {
         BitSet taken = new BitSet();
         askedFields(name.index()).forEach(field -> taken.set(field.slot()));
@@ -85,6 +112,45 @@ public final class ColumnCache {
         SharedField field = new SharedField(name.column(), taken.nextClearBit(0), dictionary);
         field.askedAt(tick());
         return fields.computeIfAbsent(name, _ -> field);
+    }
+
+    @Override
+    public Dictionary of(UUID index, Column column) {
+        return field(index, column).dictionary();
+    }
+
+    @Override
+    public Optional<Spellings> spell(UUID name, int[] numbers, int aheadFrom, int ahead) {
+        return dictionaries()
+                .filter(dictionary -> dictionary.name().equals(name))
+                .findAny()
+                .map(origin -> origin.spell(numbers, aheadFrom, ahead))
+                .or(() -> dictionaries()
+                        .flatMap(dictionary -> dictionary.knownTranslationFrom(name).stream())
+                        .flatMap(translation -> translation.spell(numbers, aheadFrom, ahead).stream())
+                        .findFirst());
+    }
+
+    @Override
+    public void replace(UUID name) {
+        for (SharedField field : fields.values()) {
+            if (field.dictionary() != null && field.dictionary().name().equals(name)) {
+                replaceDictionary(
+                        field,
+                        columns.stream()
+                                .filter(column -> column.field().equals(field))
+                                .toList());
+            }
+        }
+    }
+
+    private void replaceDictionary(SharedField field, List<CachedColumn> cached) {
+        field.replaceDictionary(new Dictionary(dictionaryRoomBytes));
+        cached.forEach(CachedColumn::evict);
+    }
+
+    private Stream<Dictionary> dictionaries() {
+        return fields.values().stream().map(SharedField::dictionary).filter(Objects::nonNull);
     }
 
     List<SharedField> askedFields(UUID index) {
@@ -98,9 +164,19 @@ public final class ColumnCache {
         return offHeapCache.bytes();
     }
 
+    /** The most that it may ever take of the heap. */
+    public long budgetBytes() {
+        return budgetBytes;
+    }
+
     /** What it takes of the heap. */
     public long bytes() {
-        return columnBytes.get() + projectionBytes.get() + dictionaryBudgetBytes - dictionaryRoomBytes.get();
+        return columnBytes.get() + projectionBytes.get() + dictionaryBytes();
+    }
+
+    /** With their translations. */
+    public long dictionaryBytes() {
+        return dictionaryBudgetBytes - dictionaryRoomBytes.get();
     }
 
     /** For what they keep on the heap. Columns leave it in their favour. */
@@ -127,9 +203,41 @@ public final class ColumnCache {
 
     /** Lets a second pass. */
     public void advance() {
-        if (tick.incrementAndGet() % TICKS_BETWEEN_SWEEPS == 0) {
+        long now = tick.incrementAndGet();
+        dictionaries().forEach(dictionary -> dictionary.advance(now));
+        boolean sweeps = now % TICKS_BETWEEN_SWEEPS == 0;
+        boolean hasRoom = hasRoomToSpeculate(0);
+        fields.forEach((name, field) -> {
+            if (field.isSpeculative() && (!hasRoom || (sweeps && isScanned(name.index())))) {
+                forget(name, field);
+            }
+        });
+        if (sweeps) {
             sweep();
         }
+    }
+
+    /** The indices whose columns are all built ahead of need. */
+    public Set<UUID> speculatedIndices() {
+        return fields.entrySet().stream()
+                .filter(entry -> entry.getValue().isSpeculative())
+                .map(entry -> entry.getKey().index())
+                .distinct()
+                .filter(index -> !isScanned(index))
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isScanned(UUID index) {
+        return askedFields(index).stream().anyMatch(field -> !field.isSpeculative());
+    }
+
+    /** A scan that has just been given the field can still read it. */
+    private void forget(FieldName name, SharedField field) {
+        fields.remove(name);
+        if (field.dictionary() != null) {
+            field.dictionary().retire();
+        }
+        columns.stream().filter(column -> column.field().equals(field)).toList().forEach(CachedColumn::evict);
     }
 
     public long tick() {
@@ -163,7 +271,7 @@ public final class ColumnCache {
             return;
         }
         try {
-            long dictionaryBytes = dictionaryBudgetBytes - dictionaryRoomBytes.get();
+            long dictionaryBytes = dictionaryBytes();
             heap.record(dictionaryBytes - recordedDictionaryBytes);
             recordedDictionaryBytes = dictionaryBytes;
             if (bytes() > mostBytes) {
@@ -224,15 +332,10 @@ public final class ColumnCache {
                     cached.stream().mapToLong(CachedColumn::cachedRows).sum());
             Dictionary dictionary = field.dictionary();
             if (tick() - field.askedAtTick() > TICKS_UNTIL_IDLE) {
-                fields.remove(name);
-                if (dictionary != null) {
-                    dictionary.retire();
-                }
-                cached.forEach(CachedColumn::evict);
-            } else if (dictionary != null && dictionary.size() > 2 * rows + SMALL_DICTIONARY) {
-                field.replaceDictionary(new Dictionary(dictionaryRoomBytes));
-                cached.forEach(CachedColumn::evict);
-            } else if (crowded && projectedRows > 0) {
+                forget(name, field);
+            } else if (dictionary != null && 2 * dictionary.mostInUse(rows) + SMALL_DICTIONARY < dictionary.size()) {
+                replaceDictionary(field, cached);
+            } else if ((crowded && projectedRows > 0) || field.wasServedSince(lastSweep)) {
                 cached.forEach(column -> column.shedUnusedSince(lastSweep));
             }
         });

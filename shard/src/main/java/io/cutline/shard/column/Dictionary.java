@@ -1,10 +1,20 @@
 package io.cutline.shard.column;
 
+<<<<<<< HEAD
 import io.cutline.core.expr.value.SeededHash;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.core.data.TextDictionary;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.expr.value.Values;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;
@@ -14,11 +24,12 @@ import org.apache.lucene.util.BytesRefIterator;
 /**
  * The distinct values of one keyword field on one node, numbered in order of arrival. It only grows, until it is retired.
  *
+ * <p>It has a random name for its lifetime. So its name and a code spell one text for ever, on any node, and may be sent in its place.
+ * The receiver enters the text in a dictionary of its own, once, and keeps a {@link Translation} from the one to the other.
+ *
  * <p>Readers take no lock. They read the size first, and treat a slot that holds a later code as free, which it then was.
  */
-public final class Dictionary {
-    /** The answer for a value that is absent, or for which there is no room. */
-    public static final int NONE = -1;
+public final class Dictionary implements TextDictionary {
 
     /** So few that what one step of their look-up fetched is still in the CPU's cache for the next. */
     private static final int AT_ONCE = 256;
@@ -33,6 +44,19 @@ public final class Dictionary {
     private static final int BYTES_PER_STRING = 40;
     /** It stops at this many times the room that is left, so that one field of unique values cannot starve the rest. */
     private static final int MAX_SHARE = 8;
+
+    /** Other nodes' values stop entering sooner, so that they leave room for this node's own. */
+    private static final int MAX_FOREIGN_SHARE = 3;
+
+    private static final int TICKS_UNTIL_TRANSLATION_IDLE = 900;
+
+    private final UUID name = UUID.randomUUID();
+    private final Map<UUID, Translation> translations = new ConcurrentHashMap<>();
+
+    private final NewCodes newCodes = new NewCodes();
+
+    /** How many rows had a code in it when they were last counted. */
+    private volatile long rows;
 
     private final AtomicLong roomBytes;
     private final Utf8Values values = new Utf8Values();
@@ -51,20 +75,117 @@ public final class Dictionary {
         this.roomBytes = roomBytes;
     }
 
+    public UUID name() {
+        return name;
+    }
+
+    /** The numbers of this dictionary, or of one that it translates, are new on this node from here on. */
+    public int firstNew(UUID origin) {
+        return origin.equals(name)
+                ? newCodes.first()
+                : knownTranslationFrom(origin).map(Translation::firstNew).orElse(0);
+    }
+
+    /** From the dictionary of that name into this one. It is empty at first. */
+    public Translation translationFrom(UUID other) {
+        Translation known = translations.get(other);
+        return known != null ? known : translations.computeIfAbsent(other, _ -> new Translation(this, other));
+    }
+
+    Optional<Translation> knownTranslationFrom(UUID other) {
+        return Optional.ofNullable(translations.get(other));
+    }
+
+    /** About how many of its values other dictionaries' numbers lead to. */
+    public int translated() {
+        return (int) Math.min(
+                size,
+                translations.values().stream().mapToLong(Translation::entries).sum());
+    }
+
+    /** Their codes plus one, among zeros, in the order in which lists of keys bring them. The arrays must not be changed. */
+    public List<int[]> translatedCodes() {
+        return translations.values().stream().flatMap(Translation::pages).toList();
+    }
+
+    /** Whether it is likely to take this many more values of other nodes. */
+    public synchronized boolean hasRoomForForeign(int count) {
+        long more = (long) count * (BYTES_PER_ENTRY + Integer.BYTES + longest);
+        return !retired && bytes + more < MAX_FOREIGN_SHARE * (roomBytes.get() - more);
+    }
+
+    /** Whether values that nobody has asked for yet may enter. */
+    public synchronized boolean hasRoomToSpare() {
+        return !retired && bytes < roomBytes.get();
+    }
+
+    /** The text of some of its own codes, and of up to {@code ahead} more from {@code aheadFrom} on. */
+    Spellings spell(int[] codes, int aheadFrom, int ahead) {
+        int[] all = Spellings.withRange(codes, aheadFrom, Math.min(size, aheadFrom + ahead));
+        return spell(name, all, all, rows);
+    }
+
+    /** The text of some of its codes, as the spellings of another dictionary's numbers. */
+    public Spellings spell(UUID origin, int[] numbers, int[] codes, long rowsAtOrigin) {
+        int[] lengths = new int[codes.length];
+        return new Spellings(origin, numbers, lengths, values.copy(codes, lengths), rowsAtOrigin);
+    }
+
+    /** Lets a tick pass. */
+    void advance(long tick) {
+        newCodes.advance(tick, size);
+        translations.values().forEach(translation -> {
+            if (translation.advance(tick) > TICKS_UNTIL_TRANSLATION_IDLE) {
+                drop(translation);
+            }
+        });
+    }
+
+    /** How many of its values can still be in use, if this many rows of this node have a code in it. */
+    long mostInUse(long ownRows) {
+        rows = ownRows;
+        return ownRows
+                + translations.values().stream()
+                        .mapToLong(Translation::mostInUse)
+                        .sum();
+    }
+
+    /** The values stay, until the dictionary is replaced. */
+    public void dropTranslations() {
+        translations.values().forEach(this::drop);
+    }
+
+    private void drop(Translation translation) {
+        if (translations.remove(translation.origin(), translation)) {
+            charge(-translation.drop());
+        }
+    }
+
+    synchronized void charge(long more) {
+        if (!retired) {
+            bytes += more;
+            roomBytes.addAndGet(-more);
+        }
+    }
+
+    @Override
     public int size() {
         return size;
     }
 
     /** The length of its longest value, in UTF-8. */
+    @Override
     public int longest() {
         return longest;
     }
 
+    @Override
     public String value(int code) {
         return code < MOST_STRINGS ? strings[code] : values.string(code);
     }
 
     /** The value's hash code, without fetching the value. */
+    @Override
     public int hash(int code) {
         return hashes[code];
     }
@@ -73,6 +194,7 @@ public final class Dictionary {
      * Each value's code, or {@link #NONE}. Each step of a look-up misses the CPU's cache, so each is taken for
      * many values in a loop of its own, where the misses overlap.
      */
+    @Override
     public int[] findEach(Object[] wanted) {
         int[] codes = new int[wanted.length];
         int[] fetched = new int[AT_ONCE];
@@ -103,14 +225,35 @@ public final class Dictionary {
                 codes[i] = seededHash(some[i - from].get());
             }
             guess(codes, from, to, fetched);
-            for (int i = from; i < to; i++) {
-                BytesRef value = some[i - from].get();
-                if (codes[i] == NONE || !values.equals(codes[i], value)) {
-                    codes[i] = add(value);
-                }
-                if (codes[i] == NONE) {
-                    return false;
-                }
+            if (!confirmOrAdd(some, codes, from, to)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** As {@link #internAll}, and those that are new get consecutive codes. */
+    public synchronized boolean internTogether(BytesRefIterator source, int[] codes) throws IOException {
+        return internAll(source, codes);
+    }
+
+    private boolean confirmOrAdd(BytesRefBuilder[] some, int[] codes, int from, int to) {
+        boolean allKnown = true;
+        for (int i = from; i < to; i++) {
+            if (codes[i] == NONE || !values.equals(codes[i], some[i - from].get())) {
+                codes[i] = NONE;
+                allKnown = false;
+            }
+        }
+        return allKnown || addMissing(some, codes, from, to);
+    }
+
+    /** Takes the lock once for them all, which matters when several threads fill one dictionary. */
+    private synchronized boolean addMissing(BytesRefBuilder[] some, int[] codes, int from, int to) {
+        for (int i = from; i < to; i++) {
+            codes[i] = codes[i] == NONE ? add(some[i - from].get()) : codes[i];
+            if (codes[i] == NONE) {
+                return false;
             }
         }
         return true;
@@ -198,8 +341,7 @@ public final class Dictionary {
             more += BYTES_PER_STRING + value.length;
         }
         insert(table, hash, code);
-        bytes += more;
-        roomBytes.addAndGet(-more);
+        charge(more);
         longest = Math.max(longest, value.length);
         size = code + 1;
         return code;

@@ -4,8 +4,6 @@ import io.cutline.core.memory.ChildPool;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.IntBuffer;
-import java.nio.LongBuffer;
 
 /**
  * Memory outside the heap, under a budget. A copy is freed once the collector finds its buffer unused, so a scan can never lose one
@@ -29,16 +27,11 @@ final class OffHeapCache {
         return bytes() + moreBytes <= pool.allowanceBytes();
     }
 
-    IntBuffer put(int[] values) {
-        return allocate(Integer.BYTES * values.length).asIntBuffer().put(0, values);
-    }
-
-    LongBuffer put(long[] values) {
-        return allocate(Long.BYTES * values.length).asLongBuffer().put(0, values);
-    }
-
-    private ByteBuffer allocate(int size) {
-        ByteBuffer buffer = ByteBuffer.allocateDirect(size).order(ByteOrder.nativeOrder());
+    /** The buffer is little-endian. */
+    ByteBuffer put(byte[] bytes) {
+        int size = bytes.length;
+        ByteBuffer buffer =
+                ByteBuffer.allocateDirect(size).order(ByteOrder.LITTLE_ENDIAN).put(0, bytes);
         pool.record(size);
         CLEANER.register(buffer, () -> pool.release(size));
         return buffer;

@@ -27,7 +27,7 @@ public final class PartColumns {
         for (SharedField field : cache.askedFields(index)) {
             if (field.wantsPostings()) {
                 get(field).postings(source.rows());
-            } else {
+            } else if (!field.column().type().isArray()) {
                 get(field).codes(source.rows());
             }
         }

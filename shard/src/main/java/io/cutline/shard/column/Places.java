@@ -1,29 +1,66 @@
 package io.cutline.shard.column;
 
-/** Where each of a list's dictionary codes stands in the list. */
+/** Where each of a list's dictionary codes stands in the list. Thread-safe. */
 public final class Places {
-    /** A code in the high half, and its place plus one in the low. At most half are taken. */
-    private final long[] slots;
+    private final int[] list;
+    /** A code in the high half, and its place plus one in the low. At most half are taken. Null until it is wanted. */
+    private volatile long[] slots;
 
-    /** @param codes distinct, except for any number of {@link Dictionary#NONE} */
-    public Places(int[] codes) {
-        slots = new long[4 * Integer.highestOneBit(codes.length + 1)];
-        for (int place = 0; place < codes.length; place++) {
-            if (codes[place] != Dictionary.NONE) {
-                slots[slotOf(codes[place])] = (long) codes[place] << Integer.SIZE | (place + 1);
-            }
+    /** @param list distinct, except for any number of {@link Dictionary#NONE} */
+    public Places(int[] list) {
+        this.list = list;
+    }
+
+    /** Replaces some codes, which are all in the list, by their places. */
+    public void replace(long[] codes, int from, int to) {
+        long[] table = slots != null ? slots : makeSlots();
+        for (int i = from; i < to; i++) {
+            codes[i] = (int) table[slotOf(table, codes[i])] - 1L;
         }
     }
 
-    /** -1 if the code is not in the list. */
-    public int of(long code) {
-        return (int) slots[slotOf(code)] - 1;
+    /**
+     * As {@link #replace}, for codes that come in the list's own order, and perhaps again from its start. That needs no hash table.
+     *
+     * @param last the place of the code before these, or 0
+     * @return the place of the last of these
+     */
+    public int replaceInOrder(long[] codes, int from, int to, int last) {
+        int place = last;
+        for (int i = from; i < to; i++) {
+            int found = find(codes[i], place, list.length);
+            place = found < list.length ? found : find(codes[i], 0, place);
+            assert list[place] == codes[i];
+            codes[i] = place;
+        }
+        return place;
     }
 
-    private int slotOf(long code) {
-        int slot = Hashing.slot(code, slots.length);
-        while (slots[slot] != 0 && slots[slot] >>> Integer.SIZE != code) {
-            slot = (slot + 1) & (slots.length - 1);
+    private int find(long code, int from, int to) {
+        int place = from;
+        while (place < to && list[place] != code) {
+            place++;
+        }
+        return place;
+    }
+
+    private synchronized long[] makeSlots() {
+        if (slots == null) {
+            long[] table = new long[4 * Integer.highestOneBit(list.length + 1)];
+            for (int place = 0; place < list.length; place++) {
+                if (list[place] != Dictionary.NONE) {
+                    table[slotOf(table, list[place])] = (long) list[place] << Integer.SIZE | (place + 1);
+                }
+            }
+            slots = table;
+        }
+        return slots;
+    }
+
+    private static int slotOf(long[] table, long code) {
+        int slot = Hashing.slot(code, table.length);
+        while (table[slot] != 0 && table[slot] >>> Integer.SIZE != code) {
+            slot = (slot + 1) & (table.length - 1);
         }
         return slot;
     }

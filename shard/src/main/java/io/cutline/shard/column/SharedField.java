@@ -8,9 +8,11 @@ public final class SharedField {
     private final int slot;
     private volatile Dictionary dictionary;
     private volatile long askedAtTick;
+    private volatile boolean speculative;
     private volatile boolean wantsPostings;
     private volatile long projectedAtTick;
     private volatile long projectedRows;
+    private volatile long servedAtTick = -1;
 
     SharedField(Column column, int slot, Dictionary dictionary) {
         this.slot = slot;
@@ -43,7 +45,7 @@ public final class SharedField {
         return dictionary;
     }
 
-    void replaceDictionary(Dictionary fresh) {
+    synchronized void replaceDictionary(Dictionary fresh) {
         Dictionary old = dictionary;
         dictionary = fresh;
         old.retire();
@@ -55,6 +57,17 @@ public final class SharedField {
         projectedAtTick = tick;
     }
 
+    /** Says that a large projection has given a scan this field. Its arrays are then too large to keep only to fall back on. */
+    public void servedAt(long tick) {
+        if (servedAtTick != tick) {
+            servedAtTick = tick;
+        }
+    }
+
+    boolean wasServedSince(long tick) {
+        return servedAtTick >= tick;
+    }
+
     /** 0 if no projection has held it since that tick. */
     long rowsProjectedSince(long tick) {
         return projectedAtTick >= tick ? projectedRows : 0;
@@ -64,7 +77,18 @@ public final class SharedField {
         return askedAtTick;
     }
 
+    /** Whether it is built ahead of need, and no scan has asked for it yet. */
+    boolean isSpeculative() {
+        return speculative;
+    }
+
+    void speculateAt(long tick) {
+        askedAtTick = tick;
+        speculative = true;
+    }
+
     void askedAt(long tick) {
         askedAtTick = tick;
+        speculative = false;
     }
 }

@@ -2,10 +2,12 @@ package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Tags;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
@@ -15,12 +17,15 @@ public final class WarmSet {
 
     public static String of(ColumnCache cache, UUID index) {
         return cache.askedFields(index).stream()
+                .filter(field -> !field.isSpeculative())
                 .map(field -> String.join(
                         " ",
                         URLEncoder.encode(field.column().name(), StandardCharsets.UTF_8),
                         String.valueOf(Tags.of(field.column().type())),
                         String.valueOf(field.wantsPostings()),
-                        String.valueOf(field.column().fullText())))
+                        String.valueOf(field.column().fullText()),
+                        Base64.getEncoder()
+                                .encodeToString(Codec.of(Column.class).encode(field.column()))))
                 .collect(Collectors.joining("\n"));
     }
 
@@ -28,10 +33,13 @@ public final class WarmSet {
     public static void renew(ColumnCache cache, UUID index, String warmSet) {
         warmSet.lines().map(line -> line.split(" ", -1)).forEach(warmColumn -> {
             boolean fullText = warmColumn.length > 3 && Boolean.parseBoolean(warmColumn[3]);
-            Column column = new Column(
-                    URLDecoder.decode(warmColumn[0], StandardCharsets.UTF_8),
-                    Tags.constant(Type.class, Integer.parseInt(warmColumn[1])),
-                    fullText);
+            // An older commit has only the name and the type.
+            Column column = warmColumn.length > 4
+                    ? Codec.of(Column.class).decode(Base64.getDecoder().decode(warmColumn[4]))
+                    : new Column(
+                            URLDecoder.decode(warmColumn[0], StandardCharsets.UTF_8),
+                            Tags.constant(Type.class, Integer.parseInt(warmColumn[1])),
+                            fullText);
             SharedField field = cache.field(index, column);
             if (Boolean.parseBoolean(warmColumn[2])) {
                 field.wantPostings();

@@ -93,4 +93,20 @@ final class Json {
         return FACTORY.createParser(
                 new InputStreamReader(new ByteArrayInputStream(source), StandardCharsets.UTF_8.newDecoder()));
     }
+
+    /** Passes over a value, checking its strings, so that a later update can always read the source. */
+    static void skip(JsonParser json) throws IOException {
+        int depth = 0;
+        for (JsonToken token = json.currentToken(); ; token = json.nextToken()) {
+            switch (token) {
+                case START_OBJECT, START_ARRAY -> depth++;
+                case END_OBJECT, END_ARRAY -> depth--;
+                case FIELD_NAME, VALUE_STRING -> text(json);
+                default -> {}
+            }
+            if (depth == 0) {
+                return;
+            }
+        }
+    }
 }

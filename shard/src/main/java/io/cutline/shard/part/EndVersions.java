@@ -55,17 +55,6 @@ public final class EndVersions {
         count++;
     }
 
-    /** A row that is not marked is visible at every number. */
-    public boolean isMarked(int row) {
-        long[] bits = marks.bits();
-        return row >>> 6 < bits.length && (bits[row >>> 6] >>> row & 1) != 0;
-    }
-
-    /** A bit for each row that is marked. For the writer's thread. */
-    public long[] copyOfBits() {
-        return marks.bits().clone();
-    }
-
     public boolean isVisible(int row, long seqNo) {
         return isVisible(marks, row, seqNo);
     }

@@ -1,8 +1,13 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
+<<<<<<< HEAD
 import io.cutline.core.data.Type;
 import io.cutline.core.memory.Turns;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.core.data.SqlArray;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.ColumnSource;
@@ -45,6 +50,9 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
 
     public abstract long seqNo(int row);
 
+    /** The numbers of the rows so far. */
+    public abstract Codes seqNos();
+
     /** How many rows have a number of at most {@code seqNo}. */
     public abstract int rowsThrough(long seqNo);
 
@@ -63,22 +71,36 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
 
     abstract Sources sources() throws IOException;
 
+<<<<<<< HEAD
     /** How many rows there are up to the last that was stored with no columns at all. */
     abstract int rowsThroughLastSourceOnly();
 
     /** How many rows, from the first, may have the column only in their sources, as those do that were written before it was mapped. */
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    /** How many rows, from the first, were written before the column was mapped, and so have it only in their sources. */
+=======
+    /** How many rows, from the first, have the column only in their sources: all for an array, or those written before it was mapped. */
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     public final int rowsBefore(Column column) {
         if (Column.HIDDEN.contains(column)) {
             return 0;
         }
+<<<<<<< HEAD
         OptionalLong first = history.firstSeqNo(column);
         if (first.isEmpty()) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        OptionalLong first = history.firstSeqNo(column.name());
+        if (first.isEmpty()) {
+=======
+        OptionalLong first = history.firstSeqNo(column.name());
+        if (first.isEmpty() || column.type().isArray()) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             return rows();
         }
         return Math.max(rowsThroughLastSourceOnly(), first.getAsLong() == 0 ? 0 : rowsThrough(first.getAsLong() - 1));
     }
 
-    /** As {@link RowValues#readText}, for {@code _id}, {@code _source} or a text or keyword field, and rows that rise. */
+    /** As {@link RowValues#readText}, for {@code _id}, {@code _source} or a text, keyword or array field, and rows that rise. */
     public final int readText(Column column, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
             throws IOException {
         if (count == 0) {
@@ -98,6 +120,14 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
                 return read;
             }
             into[offset + read] = reader.apply(source);
+            if (into[offset + read] instanceof SqlArray array) {
+                // Short elements take far more than their text. The row is kept even if it fills the batch.
+                var _ = admits.test(
+                        (int) Math.min(Integer.MAX_VALUE, array.elements().sizeInBytes() / 2));
+            }
+        }
+        if (read == count) {
+            return read;
         }
         // What is stored under the name may be of another type.
         if (read == count) {
@@ -145,9 +175,15 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
             }
             return true;
         }
+<<<<<<< HEAD
         if (column.equals(Column.SOURCE)
                 || column.fullText()
                 || (column.type() == Type.TEXT && hasTerms(column.name()))) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        if (column.equals(Column.SOURCE) || column.fullText() || hasTerms(column.name())) {
+=======
+        if (column.equals(Column.SOURCE) || column.fullText() || column.type().isArray() || hasTerms(column.name())) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             return false;
         }
         int earlier = Math.min(rows, rowsBefore(column));

@@ -1,6 +1,11 @@
 package io.cutline.shard.part;
 
+<<<<<<< HEAD
 import io.cutline.core.cpu.CpuScheduler;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.core.data.CodedText;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Values;
@@ -13,6 +18,8 @@ import io.cutline.shard.column.RowSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -64,9 +71,15 @@ public final class Segment extends Part {
         this.ids = reader.terms(SegmentLayout.ID).iterator();
         Codes.Builder numbers = new Codes.Builder(rows, null);
         loadNumbers(DocValues.getNumeric(reader, SegmentLayout.SEQ_NO), numbers);
+<<<<<<< HEAD
         this.seqNos = numbers.build();
         BinaryDocValues sources = DocValues.getBinary(reader, SegmentLayout.SOURCE);
         this.readBufferBytes = rows > 0 && sources.advanceExact(0) ? sources.binaryValue().bytes.length : 0;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        this.seqNos = numbers.build();
+=======
+        this.seqNos = numbers.pack();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     public String name() {
@@ -119,6 +132,11 @@ public final class Segment extends Part {
     @Override
     public long seqNo(int row) {
         return seqNos.get(row);
+    }
+
+    @Override
+    public Codes seqNos() {
+        return seqNos;
     }
 
     @Override
@@ -209,6 +227,31 @@ public final class Segment extends Part {
         return Optional.of(passing);
     }
 
+    /** Both ends count. Empty if there are more than {@code most}, and wherever {@link #testKeywords} is. */
+    public Optional<List<Object>> keywordsBetween(Column column, BytesRef low, BytesRef high, int most)
+            throws IOException {
+        if (isStoredByRow(column.name()) || rowsBefore(column) > 0) {
+            return Optional.empty();
+        }
+        SortedDocValues values = DocValues.getSorted(reader, SegmentLayout.nameOf(column.name()));
+        int lowAt = values.lookupTerm(low);
+        int highAt = values.lookupTerm(high);
+        int first = lowAt < 0 ? ~lowAt : lowAt;
+        int end = highAt < 0 ? ~highAt : highAt + 1;
+        if (end - first > most) {
+            return Optional.empty();
+        }
+        List<Object> keywords = new ArrayList<>();
+        for (int ordinal = first; ordinal < end; ordinal++) {
+            BytesRef keyword = values.lookupOrd(ordinal);
+            if (keyword.length > CodedText.LONGEST) {
+                return Optional.empty();
+            }
+            keywords.add(keyword.utf8ToString());
+        }
+        return Optional.of(keywords);
+    }
+
     @Override
     public boolean hasTerms(String column) {
         return !column.equals(SegmentLayout.SOURCE) && isStoredByRow(column);
@@ -277,7 +320,7 @@ public final class Segment extends Part {
     boolean loadField(Column column, int size, Codes.Builder into) throws IOException {
         String name = SegmentLayout.nameOf(column.name());
         if (column.type() == Type.TEXT) {
-            return loadKeywords(DocValues.getSorted(reader, name), into);
+            return loadKeywords(name, into);
         }
         loadNumbers(DocValues.getNumeric(reader, name), into);
         return true;
@@ -293,9 +336,10 @@ public final class Segment extends Part {
         }
     }
 
-    private boolean loadKeywords(SortedDocValues values, Codes.Builder into) throws IOException {
+    private boolean loadKeywords(String name, Codes.Builder into) throws IOException {
+        SortedDocValues values = DocValues.getSorted(reader, name);
         int[] codes = new int[values.getValueCount()];
-        if (!into.dictionary().internAll(values.termsEnum(), codes)) {
+        if (!ClusteredKeywords.intern(reader, name, into.dictionary(), codes)) {
             return false;
         }
         for (int row = into.size(); row < rows; row++) {

@@ -101,6 +101,7 @@ public final class SegmentLayout {
         List<IndexableField> fields = idAndSource(document, crowding);
         for (int position = 0; position < names.size(); position++) {
             String name = names.get(position);
+<<<<<<< HEAD
             if (seqNo < storedFrom[position]) {
                 continue;
             }
@@ -108,6 +109,23 @@ public final class SegmentLayout {
                 Object value = document.value(position);
                 if (value != null) {
                     fields.add(new NumericDocValuesField(name, Coding.of(value)));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            FieldType type = mapping.fields().get(position).type();
+            switch (document.value(position)) {
+                case null -> {}
+                case String text
+                when type == FieldType.TEXT -> {
+                    fields.add(new Field(name, text, WORDS));
+                    fields.add(new BinaryDocValuesField(name, new BytesRef(text)));
+=======
+            FieldType type = mapping.fields().get(position).type();
+            switch (document.value(position)) {
+                case null -> {}
+                case String text
+                when type.isFullText() -> {
+                    fields.add(new Field(name, text, WORDS));
+                    fields.add(new BinaryDocValuesField(name, document.textBytes(position)));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 }
             } else if (mapping.fields().get(position).type() == FieldType.TEXT) {
                 fields.add(new WordsField(name, document.utf8(position), position, crowding));

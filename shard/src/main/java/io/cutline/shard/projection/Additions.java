@@ -1,8 +1,14 @@
 package io.cutline.shard.projection;
 
+import io.cutline.shard.column.ChainedPostings;
 import io.cutline.shard.column.Codes;
+<<<<<<< HEAD
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Postings;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.shard.column.Postings;
+=======
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Change;
 import io.cutline.shard.part.EndVersions;
@@ -10,13 +16,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.lucene.util.ArrayUtil;
 
 /** The rows written since a projection was sorted, in order of arrival. For one thread at a time. */
 final class Additions {
     private static final int EXPECTED_ROWS = 64;
 
-    /** A row's entry in {@link RowsBySeqNo} and in {@link EndVersions}. */
-    private static final int TRACKING_BYTES_PER_ROW = 12;
+    /** A row's entry in {@link RowsBySeqNo} and in {@link EndVersions}, and its stamp. */
+    private static final int TRACKING_BYTES_PER_ROW = 14;
 
     private final SharedField key;
     private final ColumnCache cache;
@@ -26,29 +33,42 @@ final class Additions {
     private final Map<SharedField, Texts> texts = new HashMap<>();
     private final Codes.Builder origins = new Codes.Builder(EXPECTED_ROWS, null);
     private final EndVersions endVersions = new EndVersions();
-    private final Postings.Builder postings;
+    private final ChainedPostings.Builder postings;
+    /** A snapshot may keep an older copy, which lacks only stamps that are later than any of its readers. */
+    private char[] stamps = {};
+
     private long bytes;
     private long chargedTextBytes;
 
     /** Holds the same columns as the sorted run, in the same way. */
+<<<<<<< HEAD
     Additions(SortedRun sorted, SharedField key, ColumnCache cache) {
         members = sorted.members();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    Additions(SortedRun sorted, SharedField key) {
+        members = sorted.members();
+=======
+    Additions(Members members, Run sorted, SharedField key) {
+        this.members = members;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         rowsByMember =
                 Stream.generate(() -> new RowsBySeqNo(0)).limit(members.size()).toList();
         this.key = key;
         this.cache = cache;
         sorted.codes().forEach((field, like) -> codes.put(field, new Codes.Builder(EXPECTED_ROWS, like.dictionary())));
         sorted.texts().keySet().forEach(field -> texts.put(field, new Texts(EXPECTED_ROWS)));
-        postings = new Postings.Builder(codes.get(key).dictionary());
+        postings = new ChainedPostings.Builder(codes.get(key).dictionary());
     }
 
-    LiveRows liveRows() {
-        return new LiveRows(origins.size(), endVersions.copyOfBits());
+    int size() {
+        return origins.size();
     }
 
     /** A member's write with the number {@code at} ended its row with the number {@code seqNo}, which was added here. */
-    void end(int member, long seqNo, long at) {
-        endVersions.mark(rowsByMember.get(member).find(seqNo), at);
+    void end(int member, long seqNo, long at, char epoch) {
+        int row = rowsByMember.get(member).find(seqNo);
+        endVersions.mark(row, at);
+        stamps[row] = epoch;
     }
 
     /** False if there is no room for the row's keywords or text, and then nothing more may be added. */
@@ -66,6 +86,7 @@ final class Additions {
         }
         rowsByMember.get(member).add(change.seqNo(), origins.size());
         origins.add(Origins.among(members.size()).pack(member, change.seqNo()));
+        stamps = ArrayUtil.grow(stamps, size());
         return true;
     }
 
@@ -81,19 +102,32 @@ final class Additions {
     }
 
     /** The rows so far, which any thread may read while more are added. */
-    AddedRun snapshot() {
+    Run snapshot() {
         Map<SharedField, Codes> built = new HashMap<>();
         codes.forEach((field, builder) -> built.put(field, builder.build()));
         Map<SharedField, Texts> textsSoFar = new HashMap<>();
         texts.forEach((field, column) -> textsSoFar.put(field, column.snapshot()));
-        Postings chains = postings.catchUp(built.get(key));
+        ChainedPostings chains = postings.catchUp(built.get(key));
         Codes rowOrigins = origins.build();
         bytes = built.values().stream().mapToLong(Codes::bytes).sum()
                 + chains.bytes()
                 + rowOrigins.bytes()
                 + texts.values().stream().mapToLong(Texts::boundsBytes).sum()
                 + (long) TRACKING_BYTES_PER_ROW * origins.size();
-        return new AddedRun(built, textsSoFar, rowOrigins, endVersions, chains);
+        Origins packed = Origins.among(members.size());
+        char[] stampsSoFar = stamps;
+        return new Run(
+                (keys, _, rows, take) -> chains.inOrderOf(keys, rows, take),
+                (rows, count, into) -> {
+                    for (int i = 0; i < count; i++) {
+                        into[i] = stampsSoFar[rows[i]];
+                    }
+                },
+                row -> packed.member(rowOrigins.get(row)),
+                row -> packed.seqNo(rowOrigins.get(row)),
+                endVersions,
+                built,
+                textsSoFar);
     }
 
     /** As of the last snapshot, and without the text, which is charged as it comes. */

@@ -4,7 +4,9 @@ import io.cutline.shard.part.LiveShard;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The shards of a projection: all that the node held of an index when it was built. Each is known by its position, group after group. */
 final class Members {
@@ -14,9 +16,11 @@ final class Members {
     private final int[] groups;
 
     Members(Collection<? extends LiveShard> open) {
-        shards = List.copyOf(open.stream()
-                .sorted(Comparator.comparingInt(
-                                (LiveShard shard) -> shard.settings().group())
+        // A shard's group changes when that splits, so it is read once.
+        Map<LiveShard, Integer> groupOf = new HashMap<>();
+        open.forEach(shard -> groupOf.put(shard, shard.settings().group()));
+        shards = List.copyOf(groupOf.keySet().stream()
+                .sorted(Comparator.<LiveShard>comparingInt(groupOf::get)
                         .thenComparingInt(shard -> shard.settings().shard()))
                 .toList());
         int highest = shards.stream()
@@ -29,8 +33,7 @@ final class Members {
         for (int member = 0; member < size(); member++) {
             byShardNumber[get(member).settings().shard()] = member;
             if (member > 0) {
-                boolean same = get(member).settings().group()
-                        == get(member - 1).settings().group();
+                boolean same = groupOf.get(get(member)).equals(groupOf.get(get(member - 1)));
                 groups[member] = groups[member - 1] + (same ? 0 : 1);
             }
         }

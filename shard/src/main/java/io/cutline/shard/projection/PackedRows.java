@@ -1,74 +1,74 @@
 package io.cutline.shard.projection;
 
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
+import io.cutline.shard.column.Packing;
 import io.cutline.shard.projection.NativeMemory.NoRoomException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 
 /**
  * A table outside the heap, row after row, in which each field takes only the bits that its range needs. All of a row is then
- * fetched by one cache miss. Fields are added first, then the rows are allocated, and then each value is set once.
+ * fetched by one cache miss. Fields are added first, then the rows are allocated, and then each value is set once. A row begins with
+ * its stamp: 16 bits, which alone may change while other threads read.
  */
 final class PackedRows {
-    private static final ValueLayout.OfLong WORD = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-
-    private final boolean stamped;
-    private int rowBits;
+    private int rowBits = Character.SIZE;
     private long rowBytes;
     private MemorySegment memory;
 
-    /** @param stamped whether each row has a stamp: 16 bits, which alone may change while other threads read */
-    PackedRows(boolean stamped) {
-        this.stamped = stamped;
-        rowBits = stamped ? Character.SIZE : 0;
-    }
-
-    /** A field for values from {@code min} to {@code max}. It lies within eight bytes, so one load reads it. */
-    Field add(long min, long max) {
+    /** A field lies within eight bytes, so one load reads it. */
+    Field add(Packing packing) {
         assert memory == null;
-        int bits = min >= max ? 0 : Long.SIZE - Long.numberOfLeadingZeros(max - min);
+        int bits = packing.bits();
         if (rowBits % Byte.SIZE + bits > Long.SIZE) {
             rowBits = Math.ceilDiv(rowBits, Byte.SIZE) * Byte.SIZE;
         }
-        Field field = new Field(rowBits, bits, min);
+        Field field = new Field(rowBits, packing);
         rowBits += bits;
         return field;
     }
 
     void allocate(int rows, NativeMemory from) throws NoRoomException {
         // A stamp must be aligned, or a reader could see half of it. That makes it needless to check at each access.
-        rowBytes = stamped ? Character.BYTES * Math.ceilDiv(rowBits, Character.SIZE) : Math.ceilDiv(rowBits, Byte.SIZE);
+        rowBytes = (long) Character.BYTES * Math.ceilDiv(rowBits, Character.SIZE);
         memory = from.allocate(rows * rowBytes + Long.BYTES);
     }
 
-    /** 0 until it is set. */
-    char stamp(int row) {
-        return memory.get(JAVA_CHAR_UNALIGNED, row * rowBytes);
+    /** A stamp is 0 until it is set. */
+    void readStamps(int[] rows, int count, char[] into) {
+        MemorySegment table = memory;
+        long stride = rowBytes;
+        for (int i = 0; i < count; i++) {
+            into[i] = table.get(Layouts.CHAR, rows[i] * stride);
+        }
+    }
+
+    /** Brings rows into the CPU's cache with the misses overlapping, which they do not in a loop that also writes. */
+    void fetch(int[] rows, int count, long[] scratch) {
+        MemorySegment table = memory;
+        long stride = rowBytes;
+        for (int i = 0; i < count; i++) {
+            scratch[i] = table.get(Layouts.LONG, rows[i] * stride) + table.get(Layouts.LONG, (rows[i] + 1L) * stride);
+        }
     }
 
     void setStamp(int row, char stamp) {
-        assert stamped;
-        memory.set(JAVA_CHAR_UNALIGNED, row * rowBytes, stamp);
+        memory.set(Layouts.CHAR, row * rowBytes, stamp);
     }
 
     final class Field {
         private final int firstByte;
         private final int shift;
         private final long mask;
-        private final long base;
+        private final Packing packing;
 
-        private Field(int firstBit, int bits, long base) {
+        private Field(int firstBit, Packing packing) {
             firstByte = firstBit / Byte.SIZE;
             shift = firstBit % Byte.SIZE;
-            mask = bits == Long.SIZE ? -1 : (1L << bits) - 1;
-            this.base = base;
+            mask = packing.bits() == Long.SIZE ? -1 : (1L << packing.bits()) - 1;
+            this.packing = packing;
         }
 
         long get(int row) {
-            return base + (memory.get(WORD, row * rowBytes + firstByte) >>> shift & mask);
+            return packing.decode(memory.get(Layouts.LONG, row * rowBytes + firstByte) >>> shift & mask);
         }
 
         /** As {@link #get} for each row, in a loop so short that the cache misses overlap. */
@@ -76,15 +76,29 @@ final class PackedRows {
             MemorySegment table = memory;
             long stride = rowBytes;
             for (int i = 0; i < count; i++) {
-                into[offset + i] = base + (table.get(WORD, rows[i] * stride + firstByte) >>> shift & mask);
+                into[offset + i] = table.get(Layouts.LONG, rows[i] * stride + firstByte) >>> shift & mask;
             }
+            packing.decode(into, offset, offset + count);
+        }
+
+        /** Keeps, in place, the rows that have this value in a field of one bit, and counts them. */
+        int keepBit(int wanted, int[] rows, int count) {
+            assert mask == 1;
+            MemorySegment table = memory;
+            long stride = rowBytes;
+            int kept = 0;
+            for (int i = 0; i < count; i++) {
+                int row = rows[i];
+                rows[kept] = row;
+                kept += ((table.get(Layouts.BYTE, row * stride + firstByte) >>> shift) ^ ~wanted) & 1;
+            }
+            return kept;
         }
 
         /** Rewrites its neighbours too, so it is for one thread, and only before any reads. */
         void set(int row, long value) {
-            assert ((value - base) & ~mask) == 0 : value + " is out of range";
             long at = row * rowBytes + firstByte;
-            memory.set(WORD, at, memory.get(WORD, at) | (value - base) << shift);
+            memory.set(Layouts.LONG, at, memory.get(Layouts.LONG, at) | packing.encode(value) << shift);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.cutline.shard.projection;
 
 import io.cutline.core.memory.ChildPool;
+import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.ColumnCache;
@@ -13,9 +14,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Some columns of a node's shards of an index, sorted by key at one moment and kept current from then on. Thread-safe. */
 final class Projection {
@@ -31,15 +35,20 @@ final class Projection {
     private static final int HEAP_BYTES_PER_ENDED_ROW = 24;
     private static final int ROWS_PER_HEAP_BYTE = 2;
 
+    interface Progress {
+        /** May let other work run, or give the build up. */
+        void made(LongSupplier bytesOfWaitingWrites) throws NoRoomException;
+    }
+
     /** What the shards had been written through when {@code added} was taken. */
-    private record Followed(long[] seqNos, AddedRun added, long writes, long heapBytes) {}
+    private record Followed(long[] seqNos, Run added, long writes, long heapBytes) {}
 
     /** What is so for every reader at or past some numbers. */
-    private record Past(long[] seqNos, int epoch, LiveRows added) {}
+    private record Past(long[] seqNos, int epoch, int addedRows) {}
 
-    private final Set<SharedField> fields;
     private final NativeMemory memory;
-    private final SortedRun sorted;
+    private final Sorter.Sorted sorted;
+    private final long sortedHeapBytes;
     private final Past asSorted;
     private final Change[] applied;
     private final Additions additions;
@@ -54,6 +63,7 @@ final class Projection {
     /** It stops at its highest value, which is never settled. */
     private char epoch = 1;
 
+<<<<<<< HEAD
     private Projection(
             Change[] at,
             SharedField key,
@@ -62,19 +72,51 @@ final class Projection {
             NativeMemory memory,
             ColumnCache cache) {
         this.fields = fields;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private Projection(Change[] at, SharedField key, Set<SharedField> fields, SortedRun sorted, NativeMemory memory) {
+        this.fields = fields;
+=======
+    private Projection(Change[] at, SharedField key, Sorter.Sorted sorted, NativeMemory memory) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.sorted = sorted;
         this.memory = memory;
         applied = at;
-        asSorted = new Past(appliedSeqNos(), 0, new LiveRows(0));
+        asSorted = new Past(appliedSeqNos(), 0, 0);
+        sortedHeapBytes =
+                sorted.size() / ROWS_PER_HEAP_BYTE + sorted.positions().heapBytes();
         recent = asSorted;
         newest = asSorted;
+<<<<<<< HEAD
         additions = new Additions(sorted, key, cache);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        additions = new Additions(sorted, key);
+=======
+        additions = new Additions(members(), sorted.run(), key);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         publish(0);
     }
 
+<<<<<<< HEAD
     /** Empty if a shard cannot be read, or if the key has no codes. The key is among the fields. */
     static Optional<Projection> build(
             Members members, SharedField key, Set<SharedField> fields, ChildPool pool, ColumnCache cache)
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    /** Empty if a shard cannot be read, or if the key has no codes. The key is among the fields. */
+    static Optional<Projection> build(Members members, SharedField key, Set<SharedField> fields, ChildPool pool)
+=======
+    /**
+     * Empty if a shard cannot be read, or if the key has no codes.
+     *
+     * @param progress is asked often, since the writes that arrive meanwhile wait on the heap
+     */
+    static Optional<Projection> build(
+            ProjectionMode mode,
+            Members members,
+            SharedField key,
+            Supplier<Set<SharedField>> fields,
+            ChildPool pool,
+            Progress progress)
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             throws IOException, NoRoomException {
         List<PartsReader> readers = new ArrayList<>();
         Change[] at = new Change[members.size()];
@@ -88,9 +130,16 @@ final class Projection {
                 }
                 readers.add((PartsReader) reader);
             }
-            built = new Sorter(members, readers, pool, memory)
+            built = new Sorter(
+                            mode, members, readers, pool, memory, () -> progress.made(() -> bytesWaiting(members, at)))
                     .sort(key, fields)
+<<<<<<< HEAD
                     .map(run -> new Projection(at, key, fields, run, memory, cache));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                    .map(run -> new Projection(at, key, fields, run, memory));
+=======
+                    .map(run -> new Projection(at, key, run, memory));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             return built;
         } finally {
             readers.forEach(PartsReader::close);
@@ -100,17 +149,41 @@ final class Projection {
         }
     }
 
+    private static long bytesWaiting(Members members, Change[] at) {
+        long bytes = 0;
+        for (int member = 0; member < at.length; member++) {
+            bytes += members.get(member).lastChange().bytesSince(at[member]);
+        }
+        return bytes;
+    }
+
     boolean has(Collection<SharedField> needed) {
-        return fields.containsAll(needed);
+        return sorted.fields().containsAll(needed);
+    }
+
+    /** False once a field's dictionary has been started afresh. It is then still right, but must be given keys as text. */
+    boolean sharesDictionaries() {
+        return sorted.run().codes().entrySet().stream()
+                .allMatch(column -> Objects.equals(
+                        column.getKey().dictionary(), column.getValue().dictionary()));
+    }
+
+    /** Whether lists of keys would read its rows in a much better order if they were sorted afresh. */
+    boolean isOutOfOrder(SharedField key, ProjectionMode mode) {
+        return KeyPlaces.repaysOrdering(key.dictionary(), sorted.translated(), mode);
+    }
+
+    int sortedRows() {
+        return sorted.size();
     }
 
     Members members() {
-        return sorted.members();
+        return sorted.index().members();
     }
 
     /** Whether a scan of some of its groups visits only their rows. */
     boolean separatesGroups() {
-        return sorted.ranges().partitions() == members().groups();
+        return sorted.index().separatesGroups();
     }
 
     /** Empty if it has none of the readers' shards, if one of those readers is older than it is, or if it has been dropped. */
@@ -131,8 +204,10 @@ final class Projection {
         Past lately = recent;
         Past past = reaches(seqNos, lately.seqNos()) ? lately : asSorted;
         // Only its origin tells that an added row is of a shard that is not read.
-        LiveRows added = selection.readsEveryMember() ? past.added() : asSorted.added();
-        List<RunReader> runs = List.of(known.added().read(selection, added), sorted.read(selection, past.epoch()));
+        int addedRows = selection.readsEveryMember() ? past.addedRows() : 0;
+        List<RunReader> runs = List.of(
+                new RunReader(known.added(), selection, past.epoch(), addedRows),
+                new RunReader(sorted.run(), selection, past.epoch(), sorted.size()));
         return Optional.of(new ProjectedRows(runs, selection.others(), this::release));
     }
 
@@ -168,7 +243,7 @@ final class Projection {
             if (epoch < Character.MAX_VALUE) {
                 epoch++;
             }
-            newest = new Past(followed.seqNos(), epoch - 1, additions.liveRows());
+            newest = new Past(followed.seqNos(), epoch - 1, additions.size());
         }
     }
 
@@ -215,17 +290,21 @@ final class Projection {
     private boolean apply(int member, Change change) {
         assert Thread.holdsLock(this);
         if (change.superseded() > asSorted.seqNos()[member]) {
-            additions.end(member, change.superseded(), change.seqNo());
+            additions.end(member, change.superseded(), change.seqNo(), epoch);
         } else if (change.superseded() != Change.NO_ROW) {
-            sorted.end(member, change.superseded(), change.seqNo(), epoch);
+            int row = sorted.positions().find(member, change.superseded());
+            if (row != Positions.LEFT_OUT) {
+                sorted.run().endVersions().mark(row, change.seqNo());
+                sorted.table().setStamp(row, epoch);
+            }
         }
         return !change.addsRow() || additions.add(member, change);
     }
 
     private void publish(long writes) {
-        AddedRun added = additions.snapshot();
-        long endsBytes = sorted.size() / ROWS_PER_HEAP_BYTE
-                + (long) HEAP_BYTES_PER_ENDED_ROW * sorted.endVersions().count();
+        Run added = additions.snapshot();
+        long endsBytes = sortedHeapBytes
+                + (long) HEAP_BYTES_PER_ENDED_ROW * sorted.run().endVersions().count();
         followed = new Followed(appliedSeqNos(), added, writes, endsBytes + additions.bytes());
     }
 

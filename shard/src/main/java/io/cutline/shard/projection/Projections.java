@@ -1,5 +1,6 @@
 package io.cutline.shard.projection;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.Scanner;
@@ -43,6 +44,11 @@ public final class Projections implements AutoCloseable {
     /** Beyond this many, each scan without a projection costs more with the size too. */
     private static final int MOST_SCANS = 128;
 
+    /** A scan is worth sending elsewhere if it costs one cache miss for this many of {@link #manyRows}. */
+    private static final int MANY_ROWS_PER_MISS = 16;
+    /** A build is given up once the writes that wait for it take one part in this many of the budget for columns. */
+    private static final int WAITING_SHARE = 4;
+
     /** A guess at what a first build needs for each row, apart from its values. */
     private static final int BYTES_PER_ROW = 12;
 
@@ -60,12 +66,21 @@ public final class Projections implements AutoCloseable {
     /** Well under the age of a cut, so that a busy projection stays ahead of the cuts and no scan waits while it follows. */
     private static final long FOLLOW_EVERY_NANOS = Duration.ofMillis(100).toNanos();
 
+    /**
+     * Where builds run.
+     *
+     * @param slow to replace one of {@code manyRows} or more that still serves: as tasks of the {@link CpuScheduler}, at its lowest priority
+     * @param quick for the rest, which must not wait for idle cores. A node that is busy for lack of one would have none for long
+     */
+    public record Builders(Executor slow, Executor quick) {}
+
     private final ProjectionMode mode;
+    private final int manyRows;
     private final ColumnCache cache;
     private final ChildPool pool;
     private final Collection<? extends LiveShard> shards;
     private final Executor helper;
-    private final Executor builder;
+    private final Builders builders;
     private final LongSupplier nanoTime;
     private final Map<SharedField, Demand> byKey = new ConcurrentHashMap<>();
     /** One build at a time, so that they take one core and need spare memory for only one. */
@@ -75,24 +90,27 @@ public final class Projections implements AutoCloseable {
     private volatile boolean closed;
 
     /**
+     * @param manyRows from this many on, a build takes seconds
      * @param pool for native memory
      * @param shards a live view of the node's
      * @param helper runs short tasks, which need not wait for a build
      */
     public Projections(
             ProjectionMode mode,
+            int manyRows,
             ColumnCache cache,
             ChildPool pool,
             Collection<? extends LiveShard> shards,
             Executor helper,
-            Executor builder,
+            Builders builders,
             LongSupplier nanoTime) {
         this.mode = mode;
+        this.manyRows = manyRows;
         this.cache = cache;
         this.pool = pool;
         this.shards = shards;
         this.helper = helper;
-        this.builder = builder;
+        this.builders = builders;
         this.nanoTime = nanoTime;
     }
 
@@ -100,26 +118,29 @@ public final class Projections implements AutoCloseable {
         return mode;
     }
 
-    /** What a projection with these fields has for the readers, which are any of the node's shards of one index. It may be nothing. */
-    public ProjectedRows read(List<ShardReader> readers, SharedField key, Set<SharedField> fields) {
-        Demand demand = byKey.get(key);
-        if (demand == null && mode != ProjectionMode.OFF && byKey.size() < MOST_KEYS) {
-            UUID index = ((PartsReader) readers.getFirst()).source().settings().index();
-            demand = byKey.computeIfAbsent(key, _ -> new Demand(index, key));
-        }
-        Optional<ProjectedRows> found = demand == null ? Optional.empty() : demand.read(readers, fields);
-        return found.orElseGet(() -> ProjectedRows.none(readers));
+    /** What a projection has for the readers, which are any of the node's shards of one index. It may be nothing. */
+    public ProjectedRows read(List<ShardReader> readers, Need need) {
+        return demand(readers, need)
+                .flatMap(demand -> demand.read(readers, need))
+                .orElseGet(() -> ProjectedRows.none(readers));
     }
 
     /** How {@link #read} would most likely share its work among shards now. */
-    public Scanner.Sharing sharing(SharedField key, Set<SharedField> fields) {
-        Demand demand = byKey.get(key);
-        for (Projection projection : demand == null ? List.<Projection>of() : demand.projections) {
-            if (projection.has(fields)) {
-                return projection.separatesGroups() ? Scanner.Sharing.GROUP : Scanner.Sharing.NODE;
-            }
+    public Scanner.Sharing sharing(List<ShardReader> readers, Need need) {
+        return demand(readers, need).map(demand -> demand.sharing(need)).orElse(Scanner.Sharing.NONE);
+    }
+
+    private Optional<Demand> demand(List<ShardReader> readers, Need need) {
+        Demand demand = byKey.get(need.key());
+        if (demand == null && asks(need) && byKey.size() < MOST_KEYS) {
+            UUID index = ((PartsReader) readers.getFirst()).source().settings().index();
+            demand = byKey.computeIfAbsent(need.key(), key -> new Demand(index, key));
         }
-        return Scanner.Sharing.NONE;
+        return Optional.ofNullable(demand);
+    }
+
+    private boolean asks(Need need) {
+        return mode.isForced() || (mode == ProjectionMode.AUTO && need.repaysBuilding());
     }
 
     public long offHeapBytes() {
@@ -155,24 +176,59 @@ public final class Projections implements AutoCloseable {
         private volatile long followedAtNanos = nanoTime.getAsLong();
         private volatile long olderUsedAtTick;
         private volatile boolean beingBuilt;
+        /** Whether a build would take seconds, and nothing is known to stand in its way. */
+        private volatile boolean slowBuildPossible;
+
+        private volatile long waitingBytes;
+        /** For the thread that builds. */
+        private long measuredAtTick;
+
         private long builtAtTick;
         private long nextBuildTick;
+        private boolean foundRoom = true;
         private long chargedBytes;
-        private boolean forgotten;
+        private volatile boolean forgotten;
 
         Demand(UUID index, SharedField key) {
             this.index = index;
             this.key = key;
+            askedAtTick.put(key, cache.tick());
+            slowBuildPossible = members().rows() >= manyRows;
         }
 
-        Optional<ProjectedRows> read(List<ShardReader> readers, Set<SharedField> fields) {
+        /** A scan that goes elsewhere, or that reads in order unless there is one, never comes to read. So this asks for it. */
+        Scanner.Sharing sharing(Need need) {
+            if (mode.isForced()) {
+                ask(need, 0);
+                force();
+            }
+            for (Projection projection : projections) {
+                if (projection.has(need.fields())) {
+                    return projection.separatesGroups() ? Scanner.Sharing.GROUP : Scanner.Sharing.NODE;
+                }
+            }
+            if (!slowBuildPossible || need.cost() * MANY_ROWS_PER_MISS < manyRows || mode != ProjectionMode.AUTO) {
+                return Scanner.Sharing.NONE;
+            }
+            ask(need, MOST_SCANS / LEAST_SCANS + 1);
+            return Scanner.Sharing.NONE_YET;
+        }
+
+        private void ask(Need need, int scans) {
             Long now = cache.tick();
-            for (SharedField field : fields) {
+            for (SharedField field : need.fields()) {
                 if (!now.equals(askedAtTick.get(field))) {
                     askedAtTick.put(field, now);
                 }
             }
-            scansSinceBuild.incrementAndGet();
+            scansSinceBuild.addAndGet(scans);
+        }
+
+        Optional<ProjectedRows> read(List<ShardReader> readers, Need need) {
+            Set<SharedField> fields = need.fields();
+            if (asks(need)) {
+                ask(need, 1);
+            }
             if (mode.isForced()) {
                 force();
             }
@@ -183,9 +239,12 @@ public final class Projections implements AutoCloseable {
                         known.get(age).has(fields) ? known.get(age).read(readers) : Optional.empty();
                 if (found.isPresent()) {
                     if (age > 0) {
-                        olderUsedAtTick = now;
+                        olderUsedAtTick = cache.tick();
                     }
                     scansServed.increment();
+                    if (known.get(age).sortedRows() >= manyRows) {
+                        fields.forEach(field -> field.servedAt(cache.tick()));
+                    }
                     if (mode == ProjectionMode.RANDOM
                             && ThreadLocalRandom.current().nextInt(SCANS_PER_DROP) == 0) {
                         keep(List.of());
@@ -200,7 +259,8 @@ public final class Projections implements AutoCloseable {
             Members members = members();
             Set<SharedField> fields = Set.copyOf(askedAtTick.keySet());
             if (members.size() > 0 && !isFit(members, fields) && cache.tick() >= nextBuildTick) {
-                build(members, fields);
+                // It holds a lock that other scans take, so it must keep its core.
+                build(members, _ -> {});
             }
         }
 
@@ -233,8 +293,10 @@ public final class Projections implements AutoCloseable {
             if (!overlapping) {
                 renew(members, fields);
             }
+            long rows = members.rows();
+            slowBuildPossible =
+                    rows >= manyRows && rows < Integer.MAX_VALUE && foundRoom && cache.tick() >= nextBuildTick;
             if (beingBuilt || !projections.isEmpty()) {
-                long rows = members.rows();
                 fields.forEach(field -> field.projectedAt(cache.tick(), rows));
             }
             return true;
@@ -254,8 +316,11 @@ public final class Projections implements AutoCloseable {
         private boolean isFit(Members members, Set<SharedField> fields) {
             return projections.stream()
                     .findFirst()
-                    .filter(old ->
-                            old.wear() < 1 && old.has(fields) && old.members().isSameAs(members))
+                    .filter(old -> old.wear() < 1
+                            && old.has(fields)
+                            && old.sharesDictionaries()
+                            && !old.isOutOfOrder(key, mode)
+                            && old.members().isSameAs(members))
                     .isPresent();
         }
 
@@ -263,10 +328,13 @@ public final class Projections implements AutoCloseable {
         private void renew(Members members, Set<SharedField> fields) {
             if (!isFit(members, fields) && isAffordable(members, fields) && building.compareAndSet(false, true)) {
                 beingBuilt = true;
+                boolean served = projections.stream().anyMatch(old -> old.has(fields));
+                Executor builder = served && members.rows() >= manyRows ? builders.slow() : builders.quick();
                 builder.execute(() -> {
                     try {
-                        build(members, fields);
+                        build(members, this::yieldOrGiveUp);
                     } finally {
+                        waitingBytes = 0;
                         beingBuilt = false;
                         building.set(false);
                     }
@@ -277,23 +345,41 @@ public final class Projections implements AutoCloseable {
             }
         }
 
+        private void yieldOrGiveUp(LongSupplier bytesOfWaitingWrites) throws NoRoomException {
+            CpuScheduler.checkpoint();
+            if (cache.tick() != measuredAtTick) {
+                measuredAtTick = cache.tick();
+                waitingBytes = bytesOfWaitingWrites.getAsLong();
+            }
+            if (closed || forgotten || waitingBytes > cache.budgetBytes() / WAITING_SHARE) {
+                throw new NoRoomException();
+            }
+        }
+
         private boolean isAffordable(Members members, Set<SharedField> fields) {
             long rows = members.rows();
             long bytes = projections.isEmpty()
                     ? rows * (BYTES_PER_ROW + (long) BYTES_PER_VALUE * fields.size())
                     : projections.getFirst().offHeapBytes();
-            return rows < Integer.MAX_VALUE
+            boolean due = rows < Integer.MAX_VALUE
                     && scansSinceBuild.get() >= LEAST_SCANS + Math.min(MOST_SCANS, rows / ROWS_PER_SCAN)
-                    && cache.tick() >= nextBuildTick
-                    && pool.makeRoom(bytes);
+                    && cache.tick() >= nextBuildTick;
+            foundRoom = !due || pool.makeRoom(bytes);
+            return due && foundRoom;
         }
 
-        private void build(Members members, Set<SharedField> fields) {
+        private void build(Members members, Projection.Progress progress) {
             scansSinceBuild.set(0);
             long startTick = cache.tick();
             Optional<Projection> built = Optional.empty();
             try {
+<<<<<<< HEAD
                 built = Projection.build(members, key, fields, pool, cache);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                built = Projection.build(members, key, fields, pool);
+=======
+                built = Projection.build(mode, members, key, () -> Set.copyOf(askedAtTick.keySet()), pool, progress);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 built.ifPresent(Projection::follow);
             } catch (NoRoomException _) {
                 LOG.debug("There is no room for a projection by {}", key.column());
@@ -330,7 +416,8 @@ public final class Projections implements AutoCloseable {
             List<Projection> before = projections;
             projections = kept;
             before.stream().filter(old -> !kept.contains(old)).forEach(Projection::release);
-            long bytes = kept.stream().mapToLong(Projection::heapBytes).sum();
+            long bytes = (forgotten || closed ? 0 : waitingBytes)
+                    + kept.stream().mapToLong(Projection::heapBytes).sum();
             cache.chargeProjections(bytes - chargedBytes);
             chargedBytes = bytes;
         }

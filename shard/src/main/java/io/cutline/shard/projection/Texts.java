@@ -2,11 +2,16 @@ package io.cutline.shard.projection;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+<<<<<<< HEAD
 import java.util.function.LongPredicate;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import java.util.function.IntPredicate;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import org.apache.lucene.util.ArrayUtil;
 
 /** A column of text as UTF-8 in one array, which costs the collector nothing. One thread appends; others read a snapshot. */
-final class Texts {
+final class Texts implements Run.Text {
     private byte[] bytes;
     /** Where each row starts, and then where the last ends. The end of a NULL row is inverted. */
     private int[] bounds;
@@ -43,14 +48,18 @@ final class Texts {
         return true;
     }
 
-    int sizeOf(int row) {
-        return bound(row + 1) - bound(row);
-    }
-
-    String get(int row) {
-        int start = bound(row);
-        int end = bounds[row + 1];
-        return end < 0 ? null : new String(bytes, start, end - start, StandardCharsets.UTF_8);
+    @Override
+    public int read(int[] rows, int count, Object[] into, int offset, IntPredicate admits) {
+        for (int i = 0; i < count; i++) {
+            int start = bound(rows[i]);
+            int length = bound(rows[i] + 1) - start;
+            if (!admits.test(length)) {
+                return i;
+            }
+            into[offset + i] =
+                    bounds[rows[i] + 1] < 0 ? null : new String(bytes, start, length, StandardCharsets.UTF_8);
+        }
+        return count;
     }
 
     /** The rows so far, which later additions leave alone. */

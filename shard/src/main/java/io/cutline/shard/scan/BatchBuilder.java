@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.CodedText;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
@@ -27,14 +28,15 @@ final class BatchBuilder {
     /** For each byte of UTF-8: two in a string, and as many while it is decoded. */
     private static final int WORKING_BYTES = 4;
 
-    /** Keywords up to this length cannot make a batch much too large, and are not measured. */
-    private static final int SHORT_KEYWORD = 256;
-
     private final List<Gatherer> columns = new ArrayList<>();
     private final Reservation reservation;
     private final int targetRows;
     private final long textColumns;
     private int rows;
+    /** Null unless rows come in the order of a list. */
+    private WantedCodes ordering;
+
+    private int lastPlace;
 
     /** Of the text in the batch, as strings. */
     private long bytes;
@@ -56,8 +58,14 @@ final class BatchBuilder {
         reservation = new Reservation(memory);
         targetRows = Batch.targetRows(fields.size());
         textColumns = fields.stream()
-                .filter(field -> field.column().type() == Type.TEXT)
+                .filter(field -> field.column().type().storage() == Type.Storage.OBJECT)
                 .count();
+    }
+
+    /** Says that rows will come in the order of this list's values, once or a few times over. */
+    BatchBuilder inOrderOf(WantedCodes list) {
+        ordering = list;
+        return this;
     }
 
     int rows() {
@@ -129,6 +137,9 @@ final class BatchBuilder {
 
         private CodeReader source;
 
+        /** Null unless the batch's text so far is all in {@link #codes}, by this dictionary. */
+        private Dictionary codedBy;
+
         /** Where the batch's bytes stood when this column began to read. */
         private long bytesBefore;
 
@@ -142,9 +153,9 @@ final class BatchBuilder {
         int add(RowValues slice, int[] picked, int count, int offset) {
             if (!slice.equals(current)) {
                 current = slice;
-                source = slice.codes(field);
+                source = type.isArray() ? null : slice.codes(field);
             }
-            if (type != Type.TEXT) {
+            if (type.storage() != Type.Storage.OBJECT) {
                 codes = ArrayUtil.grow(codes, offset + count);
                 if (list != null) {
                     return addPlaces(picked, count, offset);
@@ -152,12 +163,22 @@ final class BatchBuilder {
                 addCodes(picked, count, offset);
                 return count;
             }
+            // Short keywords cannot make a batch much too large, and are not measured.
+            boolean measured = source == null || source.dictionary().longest() > CodedText.LONGEST;
+            if (!measured && (offset == 0 || source.dictionary().equals(codedBy))) {
+                codedBy = source.dictionary();
+                codes = ArrayUtil.grow(codes, offset + count);
+                addCodes(picked, count, offset);
+                return count;
+            }
             strings = ArrayUtil.grow(strings, offset + count);
+            if (codedBy != null) {
+                System.arraycopy(takeCoded(offset).values(), 0, strings, 0, offset);
+            }
             bytesBefore = bytes;
             if (source == null) {
                 return slice.readText(field, picked, count, strings, offset, this::admit);
             }
-            boolean measured = source.dictionary().longest() > SHORT_KEYWORD;
             Dictionary dictionary = source.dictionary();
             codes = ArrayUtil.grow(codes, count);
             source.read(picked, count, codes, 0);
@@ -194,8 +215,10 @@ final class BatchBuilder {
             }
             Places places = list.placesIn(source.dictionary());
             source.read(picked, count, codes, offset);
-            for (int at = offset; at < offset + count; at++) {
-                codes[at] = places.of(codes[at]);
+            if (list.equals(ordering)) {
+                lastPlace = places.replaceInOrder(codes, offset, offset + count, lastPlace);
+            } else {
+                places.replace(codes, offset, offset + count);
             }
             return count;
         }
@@ -204,16 +227,37 @@ final class BatchBuilder {
             // Rows that another column had no room for may have left their marks.
             nulls.clear(offset, offset + count);
             source.read(picked, count, codes, offset);
-            for (int i = 0; source.hasNulls() && i < count; i++) {
-                if (source.isNull(picked[i])) {
-                    codes[offset + i] = 0;
-                    nulls.set(offset + i);
+            if (source.hasNulls()) {
+                int[] absent = Arrays.copyOf(picked, count);
+                for (int i = 0, next = 0, end = source.keepByNull(true, absent, count); next < end; i++) {
+                    if (picked[i] == absent[next]) {
+                        codes[offset + i] = 0;
+                        nulls.set(offset + i);
+                        next++;
+                    }
                 }
             }
         }
 
+        private ObjectVector takeCoded(int rows) {
+            int[] narrow = new int[rows];
+            for (int row = 0; row < rows; row++) {
+                narrow[row] = (int) codes[row];
+            }
+            for (int row = nulls.nextSetBit(0); row >= 0 && row < rows; row = nulls.nextSetBit(row + 1)) {
+                narrow[row] = Dictionary.NONE;
+            }
+            nulls.clear();
+            ObjectVector text = new ObjectVector(new CodedText(codedBy, narrow));
+            codedBy = null;
+            return text;
+        }
+
         Vector build(int rows) {
-            if (type == Type.TEXT) {
+            if (codedBy != null) {
+                return takeCoded(rows);
+            }
+            if (type.storage() == Type.Storage.OBJECT) {
                 Object[] values = Arrays.copyOf(strings, rows);
                 if (bytes > 0) {
                     Arrays.fill(strings, null);

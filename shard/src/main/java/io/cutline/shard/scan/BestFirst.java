@@ -93,7 +93,7 @@ final class BestFirst {
             for (int block = first; block < end; block++) {
                 rank = Math.max(rank, ranking.ofBlock(range.codes(), block));
             }
-            if (rank >= bound) {
+            if (rank >= bound && filter.mayPassAny(first, end)) {
                 queue.add(new Range(rank, range.slice(), range.codes(), filter, first, end));
             }
         }

@@ -58,7 +58,7 @@ public final class ColumnScanner implements Scanner {
         KeyedScan scan = new KeyedScan(filter, keys.get(), fields, sink.memory());
         Set<SharedField> needed = fieldsRead(sort);
         List<ShardReader> rest = readers;
-        try (ProjectedRows projected = projections.read(readers, keys.get().field(), needed)) {
+        try (ProjectedRows projected = projections.read(readers, KeyedScan.need(keys.get(), needed, readers))) {
             List<RunReader> runs = projected.runs();
             if (!runs.isEmpty()
                     && runs.stream()
@@ -76,17 +76,20 @@ public final class ColumnScanner implements Scanner {
     public Sharing sharing(List<ShardReader> readers, Optional<SortKey> first) {
         Optional<SortKey> sort = usable(first);
         return keysToProject(readers, sort)
-                .map(keys -> projections.sharing(keys.field(), fieldsRead(sort)))
+                .map(keys -> projections.sharing(readers, KeyedScan.need(keys, fieldsRead(sort), readers)))
                 .orElse(Sharing.NONE);
     }
 
-    /** The codes of text say nothing of its order. */
+    /** The codes of text say nothing of its order, and an array has none. */
     private Optional<SortKey> usable(Optional<SortKey> sort) {
-        return sort.filter(key -> spec.columns().get(key.column()).type() != Type.TEXT);
+        return sort.filter(key -> spec.columns().get(key.column()).type().storage() != Type.Storage.OBJECT);
     }
 
     /** The list to look up in a projection. Empty if the shards are better read from their parts. */
     private Optional<InList> keysToProject(List<ShardReader> readers, Optional<SortKey> sort) {
+        if (spec.columns().stream().anyMatch(column -> column.type().isArray())) {
+            return Optional.empty();
+        }
         boolean forced = projections.mode().isForced();
         return KeyedScan.keysOf(filter, readers.getFirst(), forced)
                 .filter(keys ->
@@ -97,12 +100,13 @@ public final class ColumnScanner implements Scanner {
         Set<SharedField> read = new HashSet<>(output);
         Exprs.columns(spec.filter()).stream().forEach(column -> read.add(fields.apply(column)));
         spec.terms().forEach(terms -> read.add(fields.apply(terms.column())));
+        spec.bloomPredicates().forEach(bloom -> read.add(fields.apply(bloom.column())));
         sort.ifPresent(key -> read.add(fields.apply(key.column())));
         return read;
     }
 
     private boolean allOfRuns(KeyedScan scan, List<RunReader> runs, Rows sink) {
-        BatchBuilder page = new BatchBuilder(output, filter, sink.memory());
+        BatchBuilder page = new BatchBuilder(output, filter, sink.memory()).inOrderOf(scan.keys());
         for (RunReader run : runs) {
             boolean more = scan.all(run, (rows, count) -> page.addAll(run, rows, count, sink::accept));
             if (!more) {
@@ -147,8 +151,9 @@ public final class ColumnScanner implements Scanner {
     private long inOrder(List<Slice> slices, Pages sink) {
         Scan scan = new Scan(filter, fields, sink.memory());
         Pager pager = new Pager(new BatchBuilder(output, filter, sink.memory()), sink);
+        double share = spec.share().orElse(1.0);
         for (Slice slice : slices) {
-            if (!scan.all(slice, pager)) {
+            if (!(share < 1 ? scan.some(slice, share, pager) : scan.all(slice, pager))) {
                 return scan.visited();
             }
         }

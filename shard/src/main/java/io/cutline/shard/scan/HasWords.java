@@ -9,7 +9,7 @@ import java.util.Set;
 /** A text column has any of some words. */
 record HasWords(SharedField field, Set<String> words) implements Condition {
     @Override
-    public RowTest bind(Slice slice, MemoryAccount memory) {
+    public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
         RowTest byReading =
                 RowTest.onText(slice, field, memory, text -> text != null && Words.anyMatch(text, words::contains));
         if (!slice.part().hasTerms(field.column().name())) {

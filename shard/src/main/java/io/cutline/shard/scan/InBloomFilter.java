@@ -3,6 +3,7 @@ package io.cutline.shard.scan;
 import io.cutline.core.expr.value.Values;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.BloomFilter;
+import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.Dictionary;
@@ -17,7 +18,7 @@ import java.util.function.LongPredicate;
  * A column's value passes a {@link BloomFilter}. The filter is tested against distinct values, whose postings give the rows:
  * numbers in each part, and keywords once for all the node's shards.
  */
-final class InBloomFilter implements Condition {
+final class InBloomFilter implements CodeCondition {
     /** A scan that has asked about one keyword in this many will ask about most, and in order they are tested faster. */
     private static final int KEYWORDS_PER_TEST = 8;
 
@@ -31,12 +32,38 @@ final class InBloomFilter implements Condition {
     }
 
     @Override
-    public RowTest bind(Slice slice, MemoryAccount memory) {
+    public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
         Codes codes = slice.codes(field);
         return codes == null
                 ? RowTest.onText(
                         slice, field, memory, text -> text != null && filter.mayContain(Values.mix(text.hashCode())))
-                : new Passing(slice, codes);
+                : new Passing(slice, codes, scratch);
+    }
+
+    @Override
+    public SharedField field() {
+        return field;
+    }
+
+    @Override
+    public RowTest on(CodeReader codes, long[] scratch) {
+        return (rows, count) -> keep(codes, scratch, rows, count);
+    }
+
+    private int keep(CodeReader codes, long[] read, int[] rows, int count) {
+        int present = codes.keepByNull(false, rows, count);
+        codes.read(rows, present, read, 0);
+        Keywords known = codes.dictionary() == null ? null : keywordsOf(codes.dictionary());
+        if (known != null && known.verdicts(present).length == 0) {
+            return known.keep(read, rows, present);
+        }
+        LongPredicate passes = passing(codes.dictionary(), 0);
+        int kept = 0;
+        for (int i = 0; i < present; i++) {
+            rows[kept] = rows[i];
+            kept += passes.test(read[i]) ? 1 : 0;
+        }
+        return kept;
     }
 
     /** @param tests how many codes are about to be tested */
@@ -56,25 +83,17 @@ final class InBloomFilter implements Condition {
         private final Slice slice;
         private final Codes codes;
 
-        Passing(Slice slice, Codes codes) {
+        private final long[] read;
+
+        Passing(Slice slice, Codes codes, long[] read) {
+            this.read = read;
             this.slice = slice;
             this.codes = codes;
         }
 
         @Override
         public int keep(int[] rows, int count) {
-            int present = RowTest.keepByNull(codes, false, rows, count);
-            Keywords known = codes.dictionary() == null ? null : keywordsOf(codes.dictionary());
-            if (known != null && known.verdicts(present).length == 0) {
-                return known.keep(codes, rows, present);
-            }
-            LongPredicate passes = passing(codes.dictionary(), 0);
-            int kept = 0;
-            for (int i = 0; i < present; i++) {
-                rows[kept] = rows[i];
-                kept += passes.test(codes.get(rows[i])) ? 1 : 0;
-            }
-            return kept;
+            return InBloomFilter.this.keep(codes, read, rows, count);
         }
 
         @Override
@@ -88,8 +107,8 @@ final class InBloomFilter implements Condition {
             if (postings == null) {
                 return null;
             }
-            Postings.Chains chains = postings.findPassing(passing(postings.dictionary(), postings.keyCount()));
-            return new Shortcut(chains.length(), into -> postings.collect(chains, slice.from(), slice.to(), into));
+            Postings.Lists lists = postings.findPassing(passing(postings.dictionary(), postings.keyCount()));
+            return new Shortcut(lists.length(), into -> postings.collect(lists, slice.from(), slice.to(), into));
         }
     }
 
@@ -114,13 +133,13 @@ final class InBloomFilter implements Condition {
         }
 
         /** Fetches the hashes of 64 rows before it tests any, so that their cache misses overlap. */
-        int keep(Codes codes, int[] rows, int count) {
+        int keep(long[] codes, int[] rows, int count) {
             long[] hashes = new long[Long.SIZE];
             int kept = 0;
             for (int from = 0; from < count; from += Long.SIZE) {
                 int some = Math.min(Long.SIZE, count - from);
                 for (int i = 0; i < some; i++) {
-                    hashes[i] = Values.mix(dictionary.hash((int) codes.get(rows[from + i])));
+                    hashes[i] = Values.mix(dictionary.hash((int) codes[from + i]));
                 }
                 long passing = filter.mayContainEach(hashes) & (-1L >>> (Long.SIZE - some));
                 for (; passing != 0; passing &= passing - 1) {

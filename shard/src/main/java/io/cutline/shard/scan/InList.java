@@ -12,7 +12,7 @@ import java.util.Set;
 /** A column has one of some values or, if negated, has a value that is none of them. */
 record InList(SharedField field, WantedCodes values, boolean negated) implements CodeCondition {
     @Override
-    public RowTest bind(Slice slice, MemoryAccount memory) {
+    public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
         if (!negated && field.column().equals(Column.ID)) {
             return ByTerms.bind(slice, field, values.strings());
         }
@@ -23,44 +23,46 @@ record InList(SharedField field, WantedCodes values, boolean negated) implements
         }
         CodeSet set = values.in(codes.dictionary());
         if (negated) {
-            return (rows, count) -> keep(codes, set, rows, count);
+            return (rows, count) -> keep(codes, set, scratch, rows, count);
         }
-        return set.mayOverlap(codes.min(), codes.max()) ? new Member(this, slice, codes, set) : null;
+        return set.mayOverlap(codes.min(), codes.max()) ? new Member(this, slice, codes, set, scratch) : null;
     }
 
     @Override
-    public RowTest on(CodeReader codes) {
+    public RowTest on(CodeReader codes, long[] scratch) {
         CodeSet set = values.in(codes.dictionary());
-        long[] read = new long[Scan.RUN_ROWS];
-        return (rows, count) -> {
-            codes.read(rows, count, read, 0);
-            int kept = 0;
-            for (int i = 0; i < count; i++) {
-                rows[kept] = rows[i];
-                kept += set.contains(read[i]) != negated ? 1 : 0;
-            }
-            return RowTest.keepByNull(codes, false, rows, kept);
-        };
+        return (rows, count) -> keep(codes, set, scratch, rows, count);
     }
 
-    private int keep(Codes codes, CodeSet set, int[] rows, int count) {
+    private int keep(CodeReader codes, CodeSet set, long[] read, int[] rows, int count) {
+        codes.read(rows, count, read, 0);
         int kept = 0;
         for (int i = 0; i < count; i++) {
             rows[kept] = rows[i];
-            kept += set.contains(codes.get(rows[i])) != negated ? 1 : 0;
+            kept += set.contains(read[i]) != negated ? 1 : 0;
         }
-        return RowTest.keepByNull(codes, false, rows, kept);
+        return codes.keepByNull(false, rows, kept);
     }
 
-    private record Member(InList list, Slice slice, Codes codes, CodeSet set) implements RowTest {
+    private record Member(InList list, Slice slice, Codes codes, CodeSet set, long[] scratch) implements RowTest {
         @Override
         public int keep(int[] rows, int count) {
-            return list.keep(codes, set, rows, count);
+            return list.keep(codes, set, scratch, rows, count);
         }
 
         @Override
         public int select(int from, int to, int[] rows) {
-            return RowTest.keepByNull(codes, false, rows, set.select(codes, from, to, rows));
+            return codes.keepByNull(false, rows, set.select(codes, from, to, rows));
+        }
+
+        @Override
+        public boolean skipsBlocks() {
+            return codes.dictionary() == null && set.size() == 1;
+        }
+
+        @Override
+        public boolean mayPass(int block) {
+            return !skipsBlocks() || set.mayOverlap(codes.min(block), codes.max(block));
         }
 
         @Override
@@ -80,8 +82,8 @@ record InList(SharedField field, WantedCodes values, boolean negated) implements
                 return null;
             }
             // Postings that were evicted and rebuilt meanwhile may have another dictionary.
-            Postings.Chains chains = postings.find(list.values().in(postings.dictionary()));
-            return new Shortcut(chains.length(), into -> postings.collect(chains, slice.from(), slice.to(), into));
+            Postings.Lists lists = postings.find(list.values().in(postings.dictionary()));
+            return new Shortcut(lists.length(), into -> postings.collect(lists, slice.from(), slice.to(), into));
         }
     }
 }

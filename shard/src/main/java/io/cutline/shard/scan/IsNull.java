@@ -8,19 +8,19 @@ import io.cutline.shard.column.SharedField;
 /** A column is NULL, or is not. */
 record IsNull(SharedField field, boolean wanted) implements CodeCondition {
     @Override
-    public RowTest bind(Slice slice, MemoryAccount memory) {
+    public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
         Codes codes = slice.codes(field);
         if (codes == null) {
             return RowTest.onText(slice, field, memory, value -> (value == null) == wanted);
         }
-        return on(codes);
+        return on(codes, scratch);
     }
 
     @Override
-    public RowTest on(CodeReader codes) {
+    public RowTest on(CodeReader codes, long[] scratch) {
         if (wanted && !codes.hasNulls()) {
             return null;
         }
-        return (rows, count) -> RowTest.keepByNull(codes, wanted, rows, count);
+        return (rows, count) -> codes.keepByNull(wanted, rows, count);
     }
 }

@@ -6,11 +6,15 @@ import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
+import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.projection.Need;
 import io.cutline.shard.projection.RunReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /** One run of a scanner over projections, on one thread. It touches only the rows of one list's keys. */
 final class KeyedScan {
@@ -26,6 +30,7 @@ final class KeyedScan {
     private final List<CodeCondition> others = new ArrayList<>();
     private final Residue residue;
     private final int[] rows = new int[Scan.RUN_ROWS];
+    private final long[] scratch = new long[Scan.RUN_ROWS];
     private long visited;
 
     KeyedScan(Filter filter, InList keys, IntFunction<SharedField> fields, MemoryAccount memory) {
@@ -59,11 +64,26 @@ final class KeyedScan {
         return Optional.ofNullable(best);
     }
 
+    /** What looking these keys up in a projection would read, and save. */
+    static Need need(InList keys, Set<SharedField> fields, List<ShardReader> readers) {
+        // An index's shards are alike, so one stands for all.
+        var sample = (PartsReader) readers.getFirst();
+        long rows = sample.source().count();
+        double perKey = sample.parts().size() + rows / Math.max(1, possibleValues(keys.field(), sample));
+        return new Need(
+                keys.field(), fields, rows * readers.size(), keys.values().size() * perKey * readers.size());
+    }
+
     /** Errs high, and is 0 where it cannot tell. */
     private static double possibleValues(SharedField field, ShardReader sample) {
         List<Slice> slices = Slice.of(List.of(sample));
         Codes codes = slices.isEmpty() ? null : slices.getFirst().codes(field);
         return codes == null ? 0 : codes.possibleValues();
+    }
+
+    /** Each run gives its rows in the order of these. */
+    WantedCodes keys() {
+        return keys.values();
     }
 
     long visited() {
@@ -79,15 +99,22 @@ final class KeyedScan {
     boolean all(RunReader run, Matches out) {
         RowTest[] tests = new RowTest[others.size()];
         for (int i = 0; i < tests.length; i++) {
-            tests[i] = others.get(i).on(run.codes(others.get(i).field()));
+            tests[i] = others.get(i).on(run.codes(others.get(i).field()), scratch);
             if (tests[i] == null) {
                 return true;
             }
         }
-        return run.find(keys.values().eachIn(run.codes(keys.field()).dictionary()), rows, count -> {
+        long[] wanted = keys.values().eachIn(run.codes(keys.field()).dictionary());
+        int[] lastMatch = {-1};
+        IntPredicate take = count -> {
             int kept = keep(run, tests, count);
+            lastMatch[0] = kept == 0 ? lastMatch[0] : rows[kept - 1];
             return kept == 0 || out.accept(rows, kept);
-        });
+        };
+        return run.find(
+                wanted,
+                rows,
+                keys.values().needsOneRowEach() ? new RunReader.UntilMatch(take, () -> lastMatch[0]) : take);
     }
 
     private int keep(RunReader run, RowTest[] tests, int count) {

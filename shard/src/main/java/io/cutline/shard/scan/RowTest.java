@@ -1,7 +1,6 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.memory.MemoryAccount;
-import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
 import java.util.function.Consumer;
@@ -42,6 +41,9 @@ interface RowTest {
         return null;
     }
 
+    /** Says that a scan had to visit so many of the slice's rows, which are more than a few thousand. */
+    default void noteVisited(long visited) {}
+
     /** About how many rows pass, and how to list exactly those. */
     record Shortcut(long rows, Consumer<RowSet> collect) {}
 
@@ -50,19 +52,6 @@ interface RowTest {
             rows[row - from] = row;
         }
         return to - from;
-    }
-
-    /** Keeps the rows that are NULL, or those that are not. */
-    static int keepByNull(CodeReader codes, boolean wanted, int[] rows, int count) {
-        if (!codes.hasNulls()) {
-            return wanted ? 0 : count;
-        }
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            rows[kept] = rows[i];
-            kept += codes.isNull(rows[i]) == wanted ? 1 : 0;
-        }
-        return kept;
     }
 
     /** The slow way, for text without codes. A value may be null. */

@@ -5,12 +5,17 @@ import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntFunction;
 
 /** One run of a scanner, on one thread. It finds the rows of slices that pass, and counts the rows that it touched. */
 final class Scan {
     /** Rows go through the tests this many at a time, so that their list stays in the CPU's nearest cache. */
     static final int RUN_ROWS = 1024;
+
+    /** Visiting fewer rows of a slice is not worth any postings. */
+    private static final int FEW_ROWS = 4096;
 
     static final int RUN_BLOCKS = RUN_ROWS / Codes.BLOCK_ROWS;
 
@@ -23,15 +28,18 @@ final class Scan {
     /** Such a scan promises to visit at most twice the rows that its list matches. */
     private final boolean selectsByOneList;
 
+    private final boolean hasPrefilters;
     private final Residue residue;
     private final MemoryAccount memory;
     private final int[] rows = new int[RUN_ROWS];
+    private final long[] scratch = new long[RUN_ROWS];
     private final RowSet listed = new RowSet();
     private long visited;
 
     Scan(Filter filter, IntFunction<SharedField> fields, MemoryAccount memory) {
         this.memory = memory;
-        this.conditions = filter.conditions();
+        this.conditions = filter.withPrefilters();
+        this.hasPrefilters = !filter.prefilters().isEmpty();
         this.selectsByOneList = filter.selectsByOneList();
         this.residue = filter.residue().isEmpty() ? null : new Residue(filter.residue(), fields, memory);
     }
@@ -42,7 +50,7 @@ final class Scan {
 
     /** Null if no row of the slice can pass. */
     SliceFilter bind(Slice slice) {
-        return SliceFilter.bind(conditions, slice, memory);
+        return SliceFilter.bind(conditions, slice, memory, scratch);
     }
 
     /** Gives all the slice's matches. This and the methods below return false once {@code out} has, and the scan is then over. */
@@ -51,9 +59,42 @@ final class Scan {
         if (filter == null) {
             return true;
         }
-        SliceFilter.Route route =
-                selectsByOneList ? filter.leadersRoute() : filter.cheapestRoute(filter.rowsInPassingBlocks());
-        return route == null ? passingBlocks(filter, out) : along(route, filter, out);
+        SliceFilter.Route route = route(filter);
+        long before = visited;
+        boolean more = route == null ? passingBlocks(filter, out) : along(route, filter, out);
+        if (visited - before > FEW_ROWS) {
+            filter.noteVisited(visited - before);
+        }
+        return more;
+    }
+
+    /** Null if the blocks are better scanned. */
+    private SliceFilter.Route route(SliceFilter filter) {
+        if (!selectsByOneList) {
+            return filter.cheapestRoute(filter.rowsInPassingBlocks());
+        }
+        SliceFilter.Route cheapest =
+                hasPrefilters ? filter.cheapestRoute(filter.slice().rows()) : null;
+        return cheapest != null ? cheapest : filter.leadersRoute();
+    }
+
+    /** Gives each match with this chance. Every so many rows would not do: that misses repeats, and falls in step with patterns. */
+    boolean some(Slice slice, double share, Matches out) {
+        SliceFilter filter = bind(slice);
+        SplittableRandom random = new SplittableRandom(31 * slice.seqNo() + slice.to());
+        DoubleSupplier gap = () -> Math.floor(random.nextExponential() / -Math.log1p(-share));
+        double row = slice.from() + gap.getAsDouble();
+        while (filter != null && row < slice.to()) {
+            int count = 0;
+            for (; row < slice.to() && count < RUN_ROWS; row += 1 + gap.getAsDouble()) {
+                rows[count++] = (int) row;
+            }
+            visited += count;
+            if (!emit(slice, filter.keep(-1, rows, count), out)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     boolean along(SliceFilter.Route route, SliceFilter filter, Matches out) {

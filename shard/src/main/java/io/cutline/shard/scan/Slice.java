@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
 
 /** The rows of a part from {@code from} up to {@code to}, as a reader at {@code seqNo} sees them. */
 record Slice(Part part, int from, int to, long seqNo) implements RowValues {
@@ -58,6 +59,16 @@ record Slice(Part part, int from, int to, long seqNo) implements RowValues {
     Optional<Bits> testKeywords(SharedField field, Predicate<String> passes) {
         try {
             return part instanceof Segment segment ? segment.testKeywords(field.column(), passes) : Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Optional<List<Object>> keywordsBetween(SharedField field, BytesRef low, BytesRef high, int most) {
+        try {
+            return part instanceof Segment segment
+                    ? segment.keywordsBetween(field.column(), low, high, most)
+                    : Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /** A filter's conditions on one slice, and the choice of how to reach the rows that pass them. */
 final class SliceFilter {
     /** What a row from postings costs, in rows of a scan, which reads memory in order. */
-    private static final int POSTING_ROW_COST = 16;
+    static final int POSTING_ROW_COST = 16;
 
     private static final int SAMPLED_BLOCKS = 128;
 
@@ -29,13 +29,19 @@ final class SliceFilter {
     }
 
     /** Null if no row of the slice can pass. */
-    static SliceFilter bind(List<Condition> conditions, Slice slice, MemoryAccount memory) {
+    static SliceFilter bind(List<Condition> conditions, Slice slice, MemoryAccount memory, long[] scratch) {
         RowTest[] tests = new RowTest[conditions.size()];
         int leader = tests.length == 0 ? -1 : 0;
         double leadersShare = Double.POSITIVE_INFINITY;
         for (int i = 0; i < tests.length; i++) {
+<<<<<<< HEAD
             Effort.step();
             tests[i] = conditions.get(i).bind(slice, memory);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            tests[i] = conditions.get(i).bind(slice, memory);
+=======
+            tests[i] = conditions.get(i).bind(slice, memory, scratch);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             if (tests[i] == null) {
                 return null;
             }
@@ -102,6 +108,12 @@ final class SliceFilter {
             }
         }
         return best;
+    }
+
+    void noteVisited(long visited) {
+        for (RowTest test : tests) {
+            test.noteVisited(visited);
+        }
     }
 
     /** The leading test's postings, whatever they cost, or null if they hold most of the rows. */

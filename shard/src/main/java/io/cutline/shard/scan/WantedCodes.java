@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.data.CodedText;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
@@ -56,20 +57,22 @@ final class WantedCodes {
     private final Vector values;
     private final boolean distinct;
     private final boolean keepsPlaces;
+    private final boolean oneRowEach;
     private final CodeSet numbers;
     private final Map<Dictionary, Resolved> keywords = new ConcurrentHashMap<>(2);
     private volatile Map<String, Integer> placesOfStrings;
 
     /** None of the values is NULL. */
     WantedCodes(Vector values) {
-        this(values, false, false);
+        this(values, false, false, false);
     }
 
     WantedCodes(ScanSpec.Terms terms) {
-        this(terms.values(), true, terms.givesPlaces());
+        this(terms.values(), true, terms.givesPlaces(), terms.oneRowEach());
     }
 
-    private WantedCodes(Vector values, boolean distinct, boolean keepsPlaces) {
+    private WantedCodes(Vector values, boolean distinct, boolean keepsPlaces, boolean oneRowEach) {
+        this.oneRowEach = oneRowEach;
         this.distinct = distinct;
         this.keepsPlaces = keepsPlaces;
         this.values = values;
@@ -102,6 +105,10 @@ final class WantedCodes {
         return dictionary != null && distinct
                 ? resolve(dictionary).present
                 : in(dictionary).codes();
+    }
+
+    boolean needsOneRowEach() {
+        return oneRowEach;
     }
 
     boolean keepsPlaces() {
@@ -140,7 +147,9 @@ final class WantedCodes {
 
     private Resolved lookUp(Dictionary dictionary) {
         int seen = dictionary.size();
-        return resolved(seen, dictionary.findEach(((ObjectVector) values).values()));
+        CodedText coded = ObjectVector.codesOf(values);
+        boolean translated = coded != null && coded.dictionary().equals(dictionary);
+        return resolved(seen, translated ? coded.codes() : dictionary.findEach(((ObjectVector) values).values()));
     }
 
     private Resolved catchUp(Dictionary dictionary, Resolved old) {
@@ -162,10 +171,16 @@ final class WantedCodes {
     private Resolved resolved(int seen, int[] byPlace) {
         long[] present = new long[byPlace.length];
         int count = 0;
+        // A branch, since a list that came as numbers lacks none.
         for (int code : byPlace) {
-            present[count] = code;
-            count += code == Dictionary.NONE ? 0 : 1;
+            if (code != Dictionary.NONE) {
+                present[count++] = code;
+            }
         }
-        return new Resolved(seen, byPlace, Arrays.copyOf(present, count), keepsPlaces ? new Places(byPlace) : null);
+        return new Resolved(
+                seen,
+                byPlace,
+                count == present.length ? present : Arrays.copyOf(present, count),
+                keepsPlaces ? new Places(byPlace) : null);
     }
 }

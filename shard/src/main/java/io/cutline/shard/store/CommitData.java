@@ -21,11 +21,14 @@ record CommitData(
     static final CommitData EMPTY = new CommitData(Progress.START, -1, -1, "", "", MappingHistory.Encoded.EMPTY);
 
     static CommitData from(Map<String, String> data) {
+        long clock = Long.parseLong(data.get("clock"));
+        String expired = data.get("expired_through");
         Progress progress = new Progress(
                 Long.parseLong(data.get("log_index")),
                 Long.parseLong(data.get("max_seq_no")),
                 Long.parseLong(data.get("documents")),
-                new LogClock(Long.parseLong(data.get("clock")), Long.parseLong(data.get("clock_offset"))));
+                new LogClock(clock, Long.parseLong(data.get("clock_offset"))),
+                expired == null ? clock - Progress.TOMBSTONE_MILLIS : Long.parseLong(expired));
         return new CommitData(
                 progress,
                 Long.parseLong(data.get("floor")),
@@ -52,11 +55,43 @@ record CommitData(
                 Map.entry("documents", Long.toString(progress.documents())),
                 Map.entry("clock", Long.toString(progress.clock().millis())),
                 Map.entry("clock_offset", Long.toString(progress.clock().offsetMillis())),
+<<<<<<< HEAD
                 Map.entry("floor", Long.toString(floorSeqNo)),
                 Map.entry("side_table_floor", Long.toString(sideTableFloor)),
                 Map.entry("side_table", sideTable),
                 Map.entry("wishes", warmSet),
                 Map.entry("parsed_columns", mappingHistory.columns()),
                 Map.entry("parsed_from", mappingHistory.fromSeqNos()));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        return Map.of(
+                        "log_index",
+                        Long.toString(progress.logIndex()),
+                        "max_seq_no",
+                        Long.toString(progress.maxSeqNo()),
+                        "documents",
+                        Long.toString(progress.documents()),
+                        "clock",
+                        Long.toString(progress.clock().millis()),
+                        "clock_offset",
+                        Long.toString(progress.clock().offsetMillis()),
+                        "floor",
+                        Long.toString(floorSeqNo),
+                        "side_table_floor",
+                        Long.toString(sideTableFloor),
+                        "side_table",
+                        sideTable,
+                        "wishes",
+                        warmSet,
+                        "mapping_history",
+                        mappingHistory)
+                .entrySet();
+=======
+                Map.entry("expired_through", Long.toString(progress.expiredThroughMillis())),
+                Map.entry("floor", Long.toString(floorSeqNo)),
+                Map.entry("side_table_floor", Long.toString(sideTableFloor)),
+                Map.entry("side_table", sideTable),
+                Map.entry("wishes", warmSet),
+                Map.entry("mapping_history", mappingHistory));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 }

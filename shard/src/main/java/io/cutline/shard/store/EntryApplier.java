@@ -2,7 +2,12 @@ package io.cutline.shard.store;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+<<<<<<< HEAD
 import io.cutline.core.memory.Turns;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.core.memory.Workspace;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.Shard;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
@@ -23,12 +28,25 @@ final class EntryApplier {
      */
     private static final long MOST_REWRITTEN_BYTES = 12 << 20;
 
+<<<<<<< HEAD
     /** The old source, its text, its tree, the new source, and then all that any document takes. */
     private static final int MEMORY_PER_PATCHED_BYTE = 8;
 
     /** A refusal may quote a key or a value, and is kept in case the write is sent again. */
     private static final int LONGEST_REASON = 1000;
 
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** A document is decoded, at up to two bytes a character, and a long string in it passes through three more buffers. */
+    private static final long WORKING_BYTES_PER_BYTE = 10;
+
+    /** A sub-field has its own string, that as UTF-8, and a place in the row. */
+    private static final long BYTES_PER_COPIED_BYTE = 4;
+
+    private static final int WIDE_BYTES = 1 << 20;
+
+    private final Workspace workspace;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private final View view;
     private final DocumentParser parser;
     private final long term;
@@ -38,6 +56,7 @@ final class EntryApplier {
     private Change lastChange;
     private long rewrittenBytes;
 
+<<<<<<< HEAD
     /** @param turn grows with what the updates rewrite, which the entry's own size does not tell */
     EntryApplier(
             View view,
@@ -47,12 +66,30 @@ final class EntryApplier {
             Shard.Stamp stamp,
             Turns.Turn turn,
             Turns reads) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    EntryApplier(View view, DocumentParser parser, Progress before, Change lastChange, Shard.Stamp stamp) {
+=======
+    EntryApplier(
+            View view,
+            DocumentParser parser,
+            Progress before,
+            Change lastChange,
+            Shard.Stamp stamp,
+            Workspace workspace) {
+        this.workspace = workspace;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.view = view;
         this.parser = parser;
         this.term = stamp.term();
+<<<<<<< HEAD
         this.turn = turn;
         this.reads = reads;
         this.progress = before.entering(stamp);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        this.progress = before.entering(stamp);
+=======
+        this.progress = before.entering(stamp, parser.mapping().keepDeletesMillis());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.lastChange = lastChange;
     }
 
@@ -71,7 +108,7 @@ final class EntryApplier {
             return switch (write) {
                 case Write.Index index -> {
                     check(index.id(), old, index.expected());
-                    yield put(index.id(), old, index.source());
+                    yield put(index.id(), old, index.source(), numberAfter(index.id(), old, index.external()));
                 }
                 case Write.Create create -> create(create, old);
                 case Write.Update update -> update(update, old);
@@ -94,17 +131,24 @@ final class EntryApplier {
                     create.id(),
                     "document already exists (current version [" + old.version().number() + "])");
         }
-        return put(create.id(), old, create.source());
+        if (old != null && create.external().isPresent()) {
+            throw conflict(
+                    create.id(),
+                    "document was deleted (current version [" + old.version().number() + "])");
+        }
+        return put(create.id(), old, create.source(), numberAfter(create.id(), old, create.external()));
     }
 
     private WriteResult update(Write.Update update, Newest old) throws IOException {
+        workspace.cover(WORKING_BYTES_PER_BYTE * update.doc().length);
         Patch patch = new Patch(update.doc());
         if (!(old instanceof Newest.Row) && update.upsert().isEmpty()) {
             throw ErrorCode.DOCUMENT_MISSING.error("[", update.id(), "]: document missing");
         }
         check(update.id(), old, update.expected());
+        long number = numberAfter(update.id(), old, Optional.empty());
         if (!(old instanceof Newest.Row row)) {
-            return put(update.id(), old, update.upsert().orElseThrow());
+            return put(update.id(), old, update.upsert().orElseThrow(), number);
         }
         if (rewrittenBytes > MOST_REWRITTEN_BYTES) {
             throw ErrorCode.OVERLOADED.error(
@@ -114,34 +158,62 @@ final class EntryApplier {
                     MOST_REWRITTEN_BYTES >> 20,
                     " MB of this shard's documents at once; send it again");
         }
+<<<<<<< HEAD
         // It is read twice, so that nothing wide is held during the wait.
         turn.growTo(
                 2 * rewrittenBytes + (long) MEMORY_PER_PATCHED_BYTE * row.part().source(row.row(), reads).length);
         byte[] before = row.part().source(row.row(), reads);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        byte[] before = row.part().source(row.row());
+=======
+        byte[] before = narrowSourceOrRoom(row, update.doc().length);
+        before = before != null ? before : row.part().source(row.row());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         rewrittenBytes += before.length;
         byte[] source = patch.applyTo(before);
-        return put(update.id(), old, source, parser.parsePatched(source, update.doc()));
+        return put(update.id(), old, source, parser.parsePatched(source, update.doc()), number);
+    }
+
+    /** Only reading a source tells its size. For a wide one this gives null, so as not to hold it while waiting for room. */
+    private byte[] narrowSourceOrRoom(Newest.Row row, int patchBytes) throws IOException {
+        byte[] source = row.part().source(row.row());
+        long bytes = source.length;
+        source = bytes > WIDE_BYTES ? null : source;
+        workspace.cover(workingBytes(bytes + patchBytes));
+        return source;
+    }
+
+    private long workingBytes(long sourceBytes) {
+        return (WORKING_BYTES_PER_BYTE + BYTES_PER_COPIED_BYTE * (parser.mostCopies() - 1)) * sourceBytes;
     }
 
     private WriteResult delete(Write.Delete delete, Newest old) {
         check(delete.id(), old, delete.expected());
-        if (!(old instanceof Newest.Row)) {
+        long number = numberAfter(delete.id(), old, delete.external());
+        boolean found = old instanceof Newest.Row;
+        // A delete can overtake the write that it undoes, if writes carry versions or are being copied from elsewhere.
+        boolean remembered =
+                found || delete.external().isPresent() || parser.mapping().keepDeletesMillis() > 0;
+        if (!remembered) {
             return new WriteResult.NothingToDelete(Optional.ofNullable(old).map(Newest::version));
         }
-        Version version = supersede(old, -1);
+        Version version = supersede(old, found ? -1 : 0, number);
         view.openMemtable()
                 .add(new Newest.Tombstone(version, delete.id(), progress.clock().millis()));
         link(old, null);
-        return new WriteResult.Applied(WriteResult.Effect.DELETED, version);
+        return found
+                ? new WriteResult.Applied(WriteResult.Effect.DELETED, version)
+                : new WriteResult.NothingToDelete(Optional.of(version));
     }
 
-    private WriteResult put(String id, Newest old, byte[] source) {
-        return put(id, old, source, parser.parse(source));
+    private WriteResult put(String id, Newest old, byte[] source, long number) {
+        workspace.cover(workingBytes(source.length));
+        return put(id, old, source, parser.parse(source), number);
     }
 
-    private WriteResult put(String id, Newest old, byte[] source, Object[] values) {
+    private WriteResult put(String id, Newest old, byte[] source, Object[] values, long number) {
         boolean replaces = old instanceof Newest.Row;
-        Version version = supersede(old, replaces ? 0 : 1);
+        Version version = supersede(old, replaces ? 0 : 1, number);
         Document document = new Document(id, version, source, values);
         view.openMemtable().add(document, parser.mapping());
         link(old, document);
@@ -149,13 +221,30 @@ final class EntryApplier {
     }
 
     /** Takes the next sequence number, and ends the old row at it. */
-    private Version supersede(Newest old, int documentsAdded) {
+    private Version supersede(Newest old, int documentsAdded, long number) {
         progress = progress.afterWrite(documentsAdded);
         if (old instanceof Newest.Row row) {
             row.part().endings().add(row.row(), progress.maxSeqNo());
         }
-        return new Version(
-                progress.maxSeqNo(), term, old == null ? 1 : old.version().number() + 1);
+        return new Version(progress.maxSeqNo(), term, number);
+    }
+
+    /** The document's version after a write, or a conflict. */
+    private static long numberAfter(String id, Newest old, Optional<Write.External> external) {
+        if (old == null) {
+            return external.isPresent() ? external.get().version() : 1;
+        }
+        long current = old.version().number();
+        if (external.isEmpty()) {
+            return current == Long.MAX_VALUE ? current : current + 1;
+        }
+        long given = external.get().version();
+        if (given < current || (given == current && !external.get().orEqual())) {
+            String relation = external.get().orEqual() ? "higher than" : "higher or equal to";
+            throw conflict(
+                    id, "current version [" + current + "] is " + relation + " the one provided [" + given + "]");
+        }
+        return given;
     }
 
     private void link(Newest old, Document added) {

@@ -12,7 +12,12 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
+<<<<<<< HEAD
 import io.cutline.shard.part.ChangeBacklog;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.shard.column.Dictionaries;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
@@ -23,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -45,11 +51,11 @@ public final class LuceneShardStore implements ShardStore {
 
     /** A store with its own threads, and a pool of its own. */
     public LuceneShardStore(LongSupplier nanoTime) {
-        this(MemoryPool.of(NodeSettings.inForce()), nanoTime);
+        this(ProjectionMode.inForce(), MemoryPool.of(NodeSettings.inForce()), nanoTime);
     }
 
-    public LuceneShardStore(MemoryPool pool, LongSupplier nanoTime) {
-        this(ProjectionMode.inForce(), pool, nanoTime);
+    public LuceneShardStore(MemoryPool pool, CpuScheduler cpu, LongSupplier nanoTime) {
+        this(ProjectionMode.inForce(), Limits.in(pool), nanoTime, new BackgroundThreads(cpu), LuceneShardStore::map);
     }
 
     /** A store whose merges give way to nobody. */
@@ -76,6 +82,7 @@ public final class LuceneShardStore implements ShardStore {
                 limits,
                 new ColumnCache(limits.pool()),
                 new MemtableMemory(limits),
+<<<<<<< HEAD
                 new FieldMemory(limits.pool().child(MemoryUse.FIELDS)),
                 new WritePace(background),
                 new ChangeBacklog(limits.pool().child(MemoryUse.MEMTABLES).limitBytes()),
@@ -85,13 +92,28 @@ public final class LuceneShardStore implements ShardStore {
                 new Turns(limits.pool()),
                 nanoTime,
                 background);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                limits, new ColumnCache(limits.pool()), new MemtableMemory(limits), nanoTime, background);
+=======
+                nanoTime,
+                background,
+                new FlushedMemtables(limits.pool().child(MemoryUse.FLUSHED_MEMTABLES)),
+                new Semaphore(1, true));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.projections = new Projections(
                 mode,
+                limits.manyRows(),
                 workshop.cache(),
                 limits.pool().child(MemoryUse.PROJECTIONS),
                 shards,
                 background::flush,
+<<<<<<< HEAD
                 background::build,
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                background::merge,
+=======
+                new Projections.Builders(background::whenIdle, background::merge),
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 nanoTime);
         this.disk = disk;
         this.background = background;
@@ -105,12 +127,13 @@ public final class LuceneShardStore implements ShardStore {
 
     @Override
     public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) throws IOException {
-        ShardFiles files = new ShardFiles(disk.apply(folder));
+        MovableDirectory directory = new MovableDirectory(folder, disk);
+        ShardFiles files = new ShardFiles(directory);
         Closeable opened = files;
         try {
             SegmentWriter writer = new SegmentWriter(files, settings, workshop);
             opened = writer;
-            LuceneShard shard = new LuceneShard(writer, settings, workshop, onFailure);
+            LuceneShard shard = new LuceneShard(directory, writer, settings, workshop, onFailure);
             register(shard);
             shard.warmUp();
             return shard;
@@ -145,9 +168,19 @@ public final class LuceneShardStore implements ShardStore {
         background.close();
     }
 
+    @Override
+    public Dictionaries dictionaries() {
+        return workshop.cache();
+    }
+
     /** What column arrays, postings, projections and dictionaries take of the heap. */
     public long cachedBytes() {
         return workshop.cache().bytes();
+    }
+
+    /** The part of that which is dictionaries and their translations. */
+    public long dictionaryBytes() {
+        return workshop.cache().dictionaryBytes();
     }
 
     /** What they take of native memory. */
@@ -188,6 +221,10 @@ public final class LuceneShardStore implements ShardStore {
         try {
             workshop.cache().tidy();
             projections.maintain();
+            Set<UUID> speculated = workshop.cache().speculatedIndices();
+            shards.stream()
+                    .filter(shard -> speculated.contains(shard.settings().index()))
+                    .forEach(LuceneShard::warmMemtable);
         } finally {
             maintaining.set(false);
         }

@@ -3,23 +3,26 @@ package io.cutline.shard.store;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 
-/** Where a shard stands between two log entries. Replicas that applied the same entries stand at the same place. */
-record Progress(long logIndex, long maxSeqNo, long documents, LogClock clock) {
-    static final Progress START = new Progress(-1, -1, 0, new LogClock(0, 0));
-
+/**
+ * Where a shard stands between two log entries. Replicas that applied the same entries stand at the same place.
+ *
+ * @param expiredThroughMillis tombstones made at or before this time are forgotten, whether or not a merge has removed them.
+ *     It never falls, even when they are to be kept longer, or replicas would differ by what they had merged
+ */
+record Progress(long logIndex, long maxSeqNo, long documents, LogClock clock, long expiredThroughMillis) {
     /** The promised ten minutes, and one more for a few steps of the leaders' clocks. */
-    private static final Duration TOMBSTONE_LIFE = Duration.ofMinutes(11);
+    static final long TOMBSTONE_MILLIS = Duration.ofMinutes(11).toMillis();
 
-    /** Tombstones made at or before this time are forgotten, whether or not a merge has removed them. */
-    long expiredThroughMillis() {
-        return clock.millis() - TOMBSTONE_LIFE.toMillis();
-    }
+    static final Progress START = new Progress(-1, -1, 0, new LogClock(0, 0), -TOMBSTONE_MILLIS);
 
-    Progress entering(Shard.Stamp stamp) {
-        return new Progress(stamp.logIndex(), maxSeqNo, documents, clock.after(stamp.timeMillis()));
+    /** @param keepDeletesMillis how long tombstones are to last, if that is longer than usual */
+    Progress entering(Shard.Stamp stamp, long keepDeletesMillis) {
+        LogClock now = clock.after(stamp.timeMillis());
+        long expired = now.millis() - Math.max(TOMBSTONE_MILLIS, keepDeletesMillis);
+        return new Progress(stamp.logIndex(), maxSeqNo, documents, now, Math.max(expiredThroughMillis, expired));
     }
 
     Progress afterWrite(int documentsAdded) {
-        return new Progress(logIndex, maxSeqNo + 1, documents + documentsAdded, clock);
+        return new Progress(logIndex, maxSeqNo + 1, documents + documentsAdded, clock, expiredThroughMillis);
     }
 }

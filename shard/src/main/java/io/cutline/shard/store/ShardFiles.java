@@ -13,6 +13,8 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.index.IndexFormatTooNewException;
 import org.apache.lucene.index.IndexFormatTooOldException;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -33,6 +35,8 @@ final class ShardFiles extends NRTCachingDirectory {
 
     private volatile CorruptIndexException damage;
 
+    private volatile boolean readingOnce;
+
     ShardFiles(Directory disk) {
         super(disk, 0, 0);
     }
@@ -50,6 +54,9 @@ final class ShardFiles extends NRTCachingDirectory {
     @Override
     @SuppressWarnings("UnsynchronizedOverridesSynchronized")
     public IndexInput openInput(String name, IOContext context) throws IOException {
+        if (readingOnce) {
+            return super.openInput(name, IOContext.READONCE);
+        }
         if (context.hints().contains(ReadOnceHint.INSTANCE)) {
             return super.openInput(name, context);
         }
@@ -63,6 +70,19 @@ final class ShardFiles extends NRTCachingDirectory {
         } catch (IOException | RuntimeException e) {
             checksums.close();
             throw e;
+        }
+    }
+
+    /**
+     * A new writer reads the fields of each segment, and closes it again. It gets mappings for its own thread, since closing one that
+     * threads may share stops them all for a moment. The files must just have been verified, and nothing else be reading them.
+     */
+    IndexWriter openWriter(IndexWriterConfig config) throws IOException {
+        readingOnce = true;
+        try {
+            return new IndexWriter(this, config);
+        } finally {
+            readingOnce = false;
         }
     }
 

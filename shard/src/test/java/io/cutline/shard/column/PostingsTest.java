@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Codes and postings share arrays with builders that go on. What a scan took earlier must still equal a plain list. */
+/** Codes and postings share arrays with builders that go on. What a scan took earlier must still equal a plain list, as must their packed forms. */
 class PostingsTest {
     private record Taken(Codes codes, Postings postings) {}
 
@@ -29,7 +29,7 @@ class PostingsTest {
         RandomGenerator random = new SplittableRandom(spacing);
         LongSupplier code = () -> spacing * random.nextInt(-500, 500);
         Codes.Builder codes = new Codes.Builder(1, null);
-        Postings.Builder postings = new Postings.Builder(null);
+        ChainedPostings.Builder postings = new ChainedPostings.Builder(null);
         List<Long> plain = new ArrayList<>();
         List<Taken> taken = new ArrayList<>();
         for (int row = 0; row < 3000; row++) {
@@ -43,6 +43,9 @@ class PostingsTest {
             if (random.nextInt(20) == 0) {
                 taken.add(new Taken(codes.build(), postings.catchUp(codes.build())));
             }
+        }
+        for (int i = 0; i < 20; i++) {
+            taken.add(new Taken(codes.pack(), SortedPostings.of(codes.pack())));
         }
         for (Taken early : taken) {
             long[] wanted =
@@ -83,7 +86,7 @@ class PostingsTest {
                 .isEqualTo(expected);
 
         RowSet listed = new RowSet();
-        Postings.Chains chains = taken.postings().find(set);
+        Postings.Lists chains = taken.postings().find(set);
         taken.postings().collect(chains, 0, Integer.MAX_VALUE, listed);
         assertThat(listed.takeAll()).isEqualTo(expected);
         assertThat(chains.count())

@@ -12,6 +12,7 @@ import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -79,6 +80,18 @@ final class Draws {
         };
     }
 
+    /** A write with an external version just below, at or above the one that the document has. */
+    Write versionedWrite(Model model) {
+        String id = id();
+        long version = Math.max(0, model.version(id).map(Version::number).orElse(5L) + random.nextInt(-1, 3));
+        Optional<Write.External> external = Optional.of(new Write.External(version, random.nextBoolean()));
+        return switch (random.nextInt(3)) {
+            case 0 -> new Write.Create(id, source(6), external);
+            case 1 -> new Write.Delete(id, Optional.empty(), external);
+            default -> new Write.Index(id, source(7), Optional.empty(), external);
+        };
+    }
+
     /** A spec whose output is every column. */
     ScanSpec spec() {
         List<Expr> conjuncts =
@@ -103,7 +116,7 @@ final class Draws {
         List<ScanSpec.Terms> terms = Stream.concat(
                         Stream.of(terms(position)), spec.terms().stream().skip(1))
                 .toList();
-        return new ScanSpec(COLUMNS, spec.filter(), terms, spec.output());
+        return spec.withTerms(terms);
     }
 
     SortKey sortKey() {

@@ -32,10 +32,15 @@ final class Model {
     private final Map<String, State> newest = new HashMap<>();
     private final int shard;
     private long clockMillis;
+<<<<<<< HEAD
     private long wallMillis;
 
     /** How far the wall clock has gone back, and not yet come forward again. */
     private long behindMillis;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    private long forgottenThroughMillis = Long.MIN_VALUE;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     Model(int shard) {
         this.shard = shard;
@@ -60,7 +65,15 @@ final class Model {
 
     /** A failure comes without its reason. */
     List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
+<<<<<<< HEAD
         tick(stamp.timeMillis());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        clockMillis = Math.max(clockMillis, stamp.timeMillis());
+=======
+        clockMillis = Math.max(clockMillis, stamp.timeMillis());
+        long life = Math.max(TOMBSTONE_MILLIS, mapping.keepDeletesMillis());
+        forgottenThroughMillis = Math.max(forgottenThroughMillis, clockMillis - life);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         List<WriteResult> results = new ArrayList<>();
         for (Write write : writes) {
             results.add(apply(write, stamp.term(), mapping));
@@ -107,6 +120,18 @@ final class Model {
         if ((expected.isPresent() && !expected.equals(actual)) || (write instanceof Write.Create && old != null)) {
             return failed(ErrorCode.VERSION_CONFLICT);
         }
+        Optional<Write.External> external = switch (write) {
+            case Write.Index index -> index.external();
+            case Write.Create create -> create.external();
+            case Write.Delete delete -> delete.external();
+            case Write.Update _ -> Optional.empty();
+        };
+        if (external.isPresent() && version(id).isPresent()) {
+            long least = version(id).orElseThrow().number() + (external.get().orEqual() ? 0 : 1);
+            if (write instanceof Write.Create || external.get().version() < least) {
+                return failed(ErrorCode.VERSION_CONFLICT);
+            }
+        }
         ObjectNode source = switch (write) {
             case Write.Index index -> parse(index.source());
             case Write.Create create -> parse(create.source());
@@ -114,7 +139,7 @@ final class Model {
                 old == null ? parse(update.upsert().orElseThrow()) : merge(old.deepCopy(), parse(update.doc()));
             case Write.Delete _ -> null;
         };
-        if (source == null && old == null) {
+        if (source == null && old == null && external.isEmpty() && mapping.keepDeletesMillis() == 0) {
             return new WriteResult.NothingToDelete(version(id));
         }
         ObjectNode sent = write instanceof Write.Update update && old != null ? parse(update.doc()) : source;
@@ -122,9 +147,15 @@ final class Model {
             return failed(ErrorCode.BAD_DOCUMENT);
         }
         Version version = new Version(
-                history.size(), term, version(id).map(Version::number).orElse(0L) + 1);
+                history.size(),
+                term,
+                external.map(Write.External::version)
+                        .orElse(version(id).map(Version::number).orElse(0L) + 1));
         history.add(new State(id, version, source, clockMillis));
         newest.put(id, history.getLast());
+        if (source == null && old == null) {
+            return new WriteResult.NothingToDelete(Optional.of(version));
+        }
         WriteResult.Effect written = old == null ? WriteResult.Effect.CREATED : WriteResult.Effect.UPDATED;
         return new WriteResult.Applied(source == null ? WriteResult.Effect.DELETED : written, version);
     }
@@ -135,8 +166,7 @@ final class Model {
 
     private State current(String id) {
         State state = newest.get(id);
-        boolean forgotten =
-                state != null && state.source() == null && clockMillis - state.timeMillis() >= TOMBSTONE_MILLIS;
+        boolean forgotten = state != null && state.source() == null && state.timeMillis() <= forgottenThroughMillis;
         return forgotten ? null : state;
     }
 
@@ -173,6 +203,7 @@ final class Model {
             case INTEGER -> node.isInt();
             case DOUBLE -> node.isNumber();
             case BOOLEAN -> node.isBoolean();
+            default -> throw new IllegalArgumentException("the model has no " + field.type());
         };
     }
 

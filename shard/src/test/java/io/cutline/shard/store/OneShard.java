@@ -6,6 +6,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.value.Values;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
@@ -65,7 +66,11 @@ final class OneShard implements AutoCloseable {
     }
 
     static Write document(String id, long n) {
-        byte[] source = ("{\"key\": \"k" + n + "\", \"n\": " + n + "}").getBytes(StandardCharsets.UTF_8);
+        return document(id, "k" + n, n);
+    }
+
+    static Write document(String id, String key, long n) {
+        byte[] source = ("{\"key\": \"" + key + "\", \"n\": " + n + "}").getBytes(StandardCharsets.UTF_8);
         return new Write.Index(id, source, Optional.empty());
     }
 
@@ -93,6 +98,13 @@ final class OneShard implements AutoCloseable {
     /** Writes documents {@code from} up to {@code to}, each with its own number as its id and value. */
     void put(long from, long to) throws IOException {
         apply(LongStream.range(from, to).mapToObj(n -> document("d" + n, n)).toList());
+    }
+
+    /** As {@link #put}, with values that no packing can shorten. */
+    void putScattered(long from, long to) throws IOException {
+        apply(LongStream.range(from, to)
+                .mapToObj(n -> document("d" + n, Values.mix(n)))
+                .toList());
     }
 
     void delete(long from, long to) throws IOException {

@@ -3,6 +3,7 @@ package io.cutline.shard.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryUse;
@@ -19,10 +20,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,7 +123,31 @@ class ProjectionPropertyTest {
         assertThat(top.rows)
                 .as("%s by %s", spec, key)
                 .isEqualTo(expected.stream().limit(limit).toList());
+        checkPlaces(spec, readers, expected);
         readers.forEach(ShardReader::close);
+    }
+
+    /** A list of keywords may give each row's place in it, for its value. */
+    private void checkPlaces(ScanSpec spec, List<ShardReader> readers, List<List<Object>> expected) {
+        ScanSpec.Terms list = spec.terms().getFirst();
+        if (list.values().type() != Type.TEXT) {
+            return;
+        }
+        List<ScanSpec.Terms> terms = new ArrayList<>(spec.terms());
+        terms.set(0, new ScanSpec.Terms(list.column(), list.values(), true));
+        List<List<Object>> rows = new ArrayList<>();
+        store.scanner(INDEX, spec.withTerms(terms)).scanAll(readers, Optional.empty(), batch -> {
+            for (List<Object> row : Scans.boxed(batch)) {
+                rows.add(new ArrayList<>(row));
+                rows.getLast().set(list.column(), list.values().get(((Long) row.get(list.column())).intValue()));
+            }
+            return true;
+        });
+        assertThat(counts(rows)).as("%s by place", spec).isEqualTo(counts(expected));
+    }
+
+    private static Map<List<Object>, Long> counts(List<List<Object>> rows) {
+        return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
     }
 
     /** In a worker's order. Mostly all, often whole groups, and now and then any shards at all. */

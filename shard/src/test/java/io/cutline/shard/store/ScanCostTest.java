@@ -12,6 +12,9 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.value.Values;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
@@ -20,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
@@ -53,12 +57,14 @@ class ScanCostTest {
             one.apply(LongStream.range(0, ROWS)
                     .mapToObj(n -> OneShard.document("d" + (ROWS - n), n % 20))
                     .toList());
+            one.settle(100);
             ScanSpec spec = new ScanSpec(
                     List.of(Column.ID, Column.SHARD, OneShard.COLUMNS.get(1)),
                     Expr.TRUE,
                     List.of(new ScanSpec.Terms(2, Vector.of(Type.TEXT, List.of("k3", "k4")))),
                     List.of(0, 1, 2));
             List<List<Object>> all = one.rows(spec, ROWS - 1);
+            one.background.pass(60);
             long bytesWithout = one.store.cachedBytes();
             for (int scan = 0; scan < 5; scan++) {
                 assertThat(visited(one, spec, Optional.empty(), _ -> true)).isEqualTo(ROWS / 10);
@@ -82,9 +88,10 @@ class ScanCostTest {
 
     @Test
     void whereMemoryIsShortAProjectionReplacesColumnsAndPostingsUnlessTheyAreWantedAgain() throws IOException {
-        try (OneShard one = new OneShard(folder, new Limits(50L * ROWS, 1 << 26, 1 << 26, Duration.ofSeconds(60)))) {
+        MemoryPool pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 25L * ROWS));
+        try (OneShard one = new OneShard(folder, new Limits(pool, 1 << 26, Duration.ofSeconds(60)))) {
             one.apply(LongStream.range(0, ROWS)
-                    .mapToObj(n -> OneShard.document("d" + n, n % 20 * 10_000_000_000L))
+                    .mapToObj(n -> OneShard.document("d" + n, "k" + n % 20, Values.mix(n)))
                     .toList());
             one.settle(100);
             ScanSpec spec =
@@ -157,6 +164,20 @@ class ScanCostTest {
     }
 
     @Test
+    void aSortThatResumesAfterSomeRowSkipsThoseBefore() throws IOException {
+        try (OneShard one = loaded()) {
+            Expr last = new Expr.Literal(Type.BIGINT, ROWS / 2L);
+            Expr tied = Exprs.and(List.of(
+                    Exprs.compare(Op.EQ, OneShard.N, last),
+                    Exprs.compare(Op.GT, new Expr.Ref(0, Type.TEXT), new Expr.Literal(Type.TEXT, "d"))));
+            ScanSpec after = OneShard.spec(Exprs.or(List.of(Exprs.compare(Op.GT, OneShard.N, last), tied)));
+            SortKey key = new SortKey(2, false, false);
+            assertThat(visited(one, after, Optional.of(key), new Scans.Top(key, 10)))
+                    .isLessThan(2_000);
+        }
+    }
+
+    @Test
     void aScanThatStopsAfterEachPageGivesEveryRowOnce() throws IOException {
         try (OneShard one = loaded();
                 ShardReader reader = Scans.open(one.shard, ROWS - 1)) {
@@ -215,11 +236,11 @@ class ScanCostTest {
 
     @Test
     void columnsThatOutgrowTheBudgetLeaveTheHeap() throws IOException {
-        long budget = 650_000;
+        long budget = 330_000;
         try (OneShard one = new OneShard(folder, new Limits(budget, 1 << 26, 1 << 26, Duration.ofSeconds(60)))) {
-            one.put(0, ROWS);
+            one.putScattered(0, ROWS);
             one.shard.commit();
-            Expr seven = Exprs.compare(Op.EQ, OneShard.N, new Expr.Literal(Type.BIGINT, 7L));
+            Expr seven = Exprs.compare(Op.EQ, OneShard.N, new Expr.Literal(Type.BIGINT, Values.mix(7)));
             ScanSpec spec = new ScanSpec(OneShard.COLUMNS, seven, List.of(), List.of(2));
 
             assertThat(one.rows(spec, ROWS - 1)).hasSize(1);

@@ -19,12 +19,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.ReadOnceHint;
+import org.apache.lucene.util.IOFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -240,6 +247,30 @@ class ShardLifeTest {
     private List<Path> files() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
             return files.sorted().toList();
+        }
+    }
+
+    /** Closing any other mapping stops every thread of the node for a moment. */
+    @Test
+    void openingMapsASegmentForAllThreadsOnlyOnce() throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.put(0, 10);
+            one.shard.commit();
+        }
+        List<String> shared = new ArrayList<>();
+        ManualBackground background = new ManualBackground();
+        IOFunction<Path, Directory> disk = path -> new FilterDirectory(LuceneShardStore.map(path)) {
+            @Override
+            public IndexInput openInput(String name, IOContext context) throws IOException {
+                if (!context.hints().contains(ReadOnceHint.INSTANCE)) {
+                    shared.add(name);
+                }
+                return super.openInput(name, context);
+            }
+        };
+        try (LuceneShardStore store = new LuceneShardStore(OneShard.ROOMY, background::nanoTime, background, disk)) {
+            assertThat(OneShard.open(store, folder).count()).isEqualTo(10);
+            assertThat(shared).containsExactly("_0.cfs");
         }
     }
 }

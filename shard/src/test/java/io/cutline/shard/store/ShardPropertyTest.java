@@ -63,10 +63,19 @@ class ShardPropertyTest {
     private int folders;
     private int rewound;
     private int entriesPerField;
+    private boolean versioned;
 
     static LongStream seeds() {
         long first = Long.getLong("cutline.firstSeed", 0);
         return LongStream.range(first, first + Long.getLong("cutline.seeds", 12));
+    }
+
+    /** Some writes have versions, and now and then tombstones are kept for longer. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void soTheyDoWithExternalVersions(long seed) {
+        versioned = true;
+        readersEqualTheModel(seed);
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -120,8 +129,10 @@ class ShardPropertyTest {
         wallMillis += random.nextInt(-30_000, 60_000);
         Shard.Stamp stamp = new Shard.Stamp(2L * log.size(), 1 + log.size() / 40, wallMillis);
         int fields = Math.min(Draws.MAPPING.fields().size(), log.size() / entriesPerField);
-        Mapping mapping = new Mapping(Draws.MAPPING.fields().subList(0, fields));
-        List<Write> writes = Stream.generate(() -> draws.write(model))
+        Mapping mapping = new Mapping(Draws.MAPPING.fields().subList(0, fields))
+                .keepingDeletes(versioned && log.size() / 35 % 3 == 2 ? 86_400_000 : 0);
+        List<Write> writes = Stream.generate(
+                        () -> versioned && random.nextInt(3) == 0 ? draws.versionedWrite(model) : draws.write(model))
                 .limit(random.nextInt(1 << random.nextInt(9)))
                 .toList();
         log.add(new Entry(stamp, mapping, writes, model.apply(stamp, mapping, writes)));

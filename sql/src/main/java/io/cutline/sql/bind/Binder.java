@@ -19,6 +19,7 @@ import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +40,21 @@ public final class Binder {
     private final int parameterCount;
     private final Workspace workspace;
     private final Map<String, IndexInfo> indices = new LinkedHashMap<>();
+    private final Map<String, String> aliases = new LinkedHashMap<>();
     private final List<String> settings = new ArrayList<>();
     private final CatalogBinder catalog;
+<<<<<<< HEAD
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private int steps;
+=======
+    private final EffectBinder effects;
+    private final Query outermost;
+    private final BitSet workTablesRead = new BitSet();
 
+    private int steps;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+
+<<<<<<< HEAD
     /** The columns that have been named so far, in turn. */
     private final List<Expr> named = new ArrayList<>();
 
@@ -51,12 +64,20 @@ public final class Binder {
     private Binder(ClusterState state, BaseTables tables, List<Type> parameters, Zone zone, MemoryAccount memory) {
         this.memory = memory;
         this.workspace = new Workspace(memory);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private Binder(ClusterState state, BaseTables tables, List<Type> parameters, Zone zone) {
+=======
+    private Binder(Query query, ClusterState state, BaseTables tables, List<Type> parameters, Zone zone) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.catalog = new CatalogBinder(this, name -> tables.find(name, state));
         this.state = state;
+        this.effects = new EffectBinder(query);
+        this.outermost = query;
         this.typing = new Typing(parameters, zone, workspace.instants());
         this.parameterCount = parameters.size();
     }
 
+<<<<<<< HEAD
     /**
      * @param parameters a type for each parameter of the query, UNKNOWN for one to infer
      * @param memory is charged, a little at a time, for what binding and planning take
@@ -71,6 +92,19 @@ public final class Binder {
         Binder binder = new Binder(state, tables, parameters, zone, memory);
         Output output = binder.finish(new QueryBinder(binder).query(query, Scope.OUTERMOST, Reader.CLIENT));
         Node rows = output.rows();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    /** @param parameters a type for each parameter of the query, UNKNOWN for one to infer */
+    public static Bound bind(Query query, List<Type> parameters, Zone zone, ClusterState state, BaseTables tables) {
+        Binder binder = new Binder(state, tables, parameters, zone);
+        Output output = new QueryBinder(binder).query(query, Scope.OUTERMOST);
+        Node rows = binder.finish(output);
+=======
+    /** @param parameters a type for each parameter of the query, UNKNOWN for one to infer */
+    public static Bound bind(Query query, List<Type> parameters, Zone zone, ClusterState state, BaseTables tables) {
+        Binder binder = new Binder(query, state, tables, parameters, zone);
+        Output output = new QueryBinder(binder).query(query, Scope.OUTERMOST);
+        Node rows = binder.finish(output);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         List<Column> columns = IntStream.range(0, output.names().size())
                 .mapToObj(i ->
                         new Column(output.names().get(i), rows.columns().get(i).type()))
@@ -88,8 +122,11 @@ public final class Binder {
                         .toList(),
                 List.copyOf(binder.settings),
                 List.copyOf(binder.indices.values()),
+                Map.copyOf(binder.aliases),
                 binder.typing.usesZone(),
-                binder.catalog.isRead());
+                binder.catalog.isRead(),
+                binder.effects.effects(),
+                binder.workspace.literals());
     }
 
     Typing typing() {
@@ -106,12 +143,21 @@ public final class Binder {
         return new Output(rows, output.names(), output.objects());
     }
 
+    @SuppressWarnings("ReferenceEquality")
+    boolean isOutermost(Query query) {
+        return query == outermost;
+    }
+
+    EffectBinder effects() {
+        return effects;
+    }
+
     CatalogBinder catalog() {
         return catalog;
     }
 
     boolean hasIndex(String name) {
-        return state.indices().containsKey(name);
+        return !state.named(name).isEmpty();
     }
 
     boolean readsAnyIndex() {
@@ -120,14 +166,39 @@ public final class Binder {
 
     IndexInfo index(String name, int at) {
         state.requireNoDeletion(name);
-        IndexInfo index = state.index(name)
+        if (state.named(name).size() > 1) {
+            throw SqlException.unsupported("an alias of several indices as a table", at);
+        }
+        IndexInfo index = state.resolve(name, false)
                 .orElseThrow(() -> new SqlException(
                         ErrorCode.INDEX_NOT_FOUND,
                         "relation \"" + name + "\" does not exist",
                         at,
                         Spelling.hint(name, state.indices().keySet(), "indices")));
-        indices.put(name, index);
+        indices.put(index.name(), index);
+        if (!index.name().equals(name)) {
+            aliases.put(name, index.name());
+        }
         return index;
+    }
+
+    /** What a recursive query reads of itself. */
+    Node.WorkTable newWorkTable(List<Expr.Ref> columns) {
+        return new Node.WorkTable(workspace.fresh(Type.BOOLEAN).index(), columns);
+    }
+
+    void readOnce(Node.WorkTable table, String name, int at) {
+        if (isRead(table) || table.columns().isEmpty()) {
+            throw new SqlException(
+                    ErrorCode.INVALID_RECURSION,
+                    "recursive query \"" + name + "\" may refer to itself only once, after its last UNION",
+                    at);
+        }
+        workTablesRead.set(table.id());
+    }
+
+    boolean isRead(Node.WorkTable table) {
+        return workTablesRead.get(table.id());
     }
 
     Expr now() {

@@ -5,6 +5,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.plan.algebra.Node;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A query whose names and types are resolved, and whose subqueries have become joins.
@@ -15,6 +16,8 @@ import java.util.List;
  * @param instantParameters the positions of the {@code timestamp} parameters that meet a {@code date} field
  * @param instantColumns the positions of the {@code timestamp} columns that come from one
  * @param indices every index that the query names, as it was when bound
+ * @param aliases those that the query names, each with its index
+ * @param impliedLiterals how many its plan holds that its text does not spell out
  * @param usesZone whether it holds only in the time zone in which it was bound
  * @param readsCatalog whether it holds rows of the system catalog, which are one caller's and of one moment
  */
@@ -26,5 +29,8 @@ public record Bound(
         List<Integer> instantColumns,
         List<String> settings,
         List<IndexInfo> indices,
+        Map<String, String> aliases,
         boolean usesZone,
-        boolean readsCatalog) {}
+        boolean readsCatalog,
+        List<Effect> effects,
+        int impliedLiterals) {}

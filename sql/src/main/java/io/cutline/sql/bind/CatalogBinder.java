@@ -1,5 +1,6 @@
 package io.cutline.sql.bind;
 
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
@@ -13,22 +14,27 @@ import io.cutline.plan.algebra.Node;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.catalog.Definitions;
+import io.cutline.sql.catalog.Relation;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Binds one statement's uses of the system catalog: its tables, its functions, and casts such as {@code regclass}. */
 final class CatalogBinder {
     static final Set<String> VIEW_SCHEMAS = Set.of("pg_catalog", "information_schema");
+<<<<<<< HEAD
 
     /** The columns of {@code pg_catalog} that are oids. */
     private static final Set<String> OID_COLUMNS = Set.of("""
@@ -37,6 +43,16 @@ final class CatalogBinder {
             stxnamespace stxrelid typarray typbasetype typcollation typelem typnamespace typowner typrelid""".split("\\s"));
 
     private record Use(String function, List<Expr> args) {}
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
+=======
+    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace", "regrole");
+
+    /** How the catalog's own functions fail. */
+    private static final Map<String, Function<Object, CutlineException>> FAILURES = Map.of(
+            "cutline_private.unsupported", feature -> ErrorCode.UNSUPPORTED.error(feature, " is not supported"),
+            "cutline_private.invalid", reason -> ErrorCode.BAD_REQUEST.error(reason));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     private final Binder binder;
     private final Function<String, Optional<BaseTables.Table>> source;
@@ -72,10 +88,19 @@ final class CatalogBinder {
         }
         Optional<Output> found = schema.equals("cutline")
                 ? baseTables.computeIfAbsent(name, _ -> source.apply(name).map(this::values))
+<<<<<<< HEAD
                 : Definitions.view(schema, name)
                         .map(view -> within(table.at(), () -> new QueryBinder(binder).query(view, Scope.OUTERMOST)))
                         .map(CatalogBinder::withOids);
         if (found.isEmpty() && parts.size() > 1 && VIEW_SCHEMAS.contains(schema)) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                : Definitions.view(schema, name)
+                        .map(view -> within(table.at(), () -> new QueryBinder(binder).query(view, Scope.OUTERMOST)));
+        if (found.isEmpty() && parts.size() > 1 && VIEW_SCHEMAS.contains(schema)) {
+=======
+                : within(table.at(), () -> relation(schema, name));
+        if (found.isEmpty() && VIEW_SCHEMAS.contains(schema) && (parts.size() > 1 || name.startsWith("pg_"))) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             throw SqlException.unsupported("the system catalog " + schema + "." + name, table.at());
         }
         read |= found.isPresent();
@@ -85,10 +110,50 @@ final class CatalogBinder {
         return found;
     }
 
+<<<<<<< HEAD
     private static Output withOids(Output view) {
         List<ObjectType> objects =
                 Lists.map(view.names(), name -> OID_COLUMNS.contains(name) ? ObjectType.OID : ObjectType.NONE);
         return new Output(view.rows(), view.names(), view.values(), objects);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    private Optional<Output> relation(String schema, String name) {
+        Optional<Output> view =
+                Definitions.view(schema, name).map(query -> new QueryBinder(binder).query(query, Scope.OUTERMOST));
+        // Most names that come here are those of indices that do not exist.
+        Optional<Relation> declared = schema.equals("information_schema") || name.startsWith("pg_")
+                ? Relation.named(schema, name)
+                : Optional.empty();
+        return declared.map(
+                        relation -> view.map(rows -> widened(rows, relation)).orElseGet(() -> empty(relation)))
+                .or(() -> view);
+    }
+
+    private Output empty(Relation relation) {
+        return values(new BaseTables.Table(
+                Lists.map(relation.attributes(), column -> new Column(column.name(), column.type())), List.of()));
+    }
+
+    /** Gives a view all of PostgreSQL's columns, and after them any of its own. */
+    private Output widened(Output view, Relation relation) {
+        Map<String, Expr> given = new LinkedHashMap<>();
+        IntStream.range(0, view.names().size())
+                .forEach(i -> given.put(view.names().get(i), view.values().get(i)));
+        List<Expr> values = Lists.map(
+                relation.attributes(),
+                column -> binder.typing()
+                        .coerce(
+                                Objects.requireNonNullElseGet(given.remove(column.name()), () -> absent(column)),
+                                column.type()));
+        return new Output(
+                view.rows(),
+                Lists.concat(Lists.map(relation.attributes(), Relation.Attribute::name), List.copyOf(given.keySet())),
+                Lists.concat(values, List.copyOf(given.values())));
+    }
+
+    private static Expr absent(Relation.Attribute column) {
+        return column.notNull() ? Typing.string(column.type() == Type.TEXT ? "" : "0") : Typing.nullLiteral();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private Output values(BaseTables.Table table) {
@@ -97,7 +162,9 @@ final class CatalogBinder {
         List<List<Expr>> rows = Lists.map(
                 table.rows(),
                 row -> IntStream.range(0, columns.size())
-                        .<Expr>mapToObj(i -> new Expr.Literal(columns.get(i).type(), row.get(i)))
+                        .<Expr>mapToObj(i -> row.get(i) instanceof BaseTables.SettingValue(String name)
+                                ? binder.setting(name)
+                                : new Expr.Literal(columns.get(i).type(), row.get(i)))
                         .toList());
         return new Output(
                 new Node.Values(columns, rows),
@@ -106,8 +173,16 @@ final class CatalogBinder {
     }
 
     Optional<Expr> function(String name, List<Expr> args, int at) {
+<<<<<<< HEAD
         if (name.equals("not_supported") && args.size() == 1 && args.getFirst() instanceof Expr.Literal what) {
             return Optional.of(refusal(what.value() + " is not supported", Type.UNKNOWN));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+        if (name.equals("format") && !args.isEmpty()) {
+            return Optional.of(new FormatBinder(binder, at).bind(args));
+        } else if (FAILURES.containsKey(name) && args.size() == 1 && args.getFirst() instanceof Expr.Literal reason) {
+            return Optional.of(Exprs.raising(FAILURES.get(name).apply(reason.value()), Type.UNKNOWN));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         return Definitions.function(name, args.size()).map(macro -> {
             Use use = new Use(name, args);
@@ -125,10 +200,42 @@ final class CatalogBinder {
         });
     }
 
+<<<<<<< HEAD
     /** If the value is a call that has become a subquery, the same call with its arguments changed. */
     Optional<Expr> withArguments(Expr value, UnaryOperator<Expr> change) {
         return Optional.ofNullable(calls.get(value))
                 .flatMap(use -> function(use.function(), Lists.map(use.args(), change), 0));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    /** Whether values of this type are oids that are read and written as names. */
+    static boolean namesObjects(String type) {
+        return OBJECT_TYPES.contains(type);
+=======
+    /** The rows of a function that takes no arguments. */
+    Optional<Output> tableFunction(String name) {
+        return relation("cutline_functions", name);
+    }
+
+    /**
+     * What to sort by if a query lists tables' columns and names no order. PostgreSQL happens to give them in the order of
+     * their table, and clients rely on that.
+     */
+    List<Expr> columnOrder(Names from) {
+        if (!read || binder.readsAnyIndex()) {
+            return List.of();
+        }
+        return Stream.of("attrelid", "attnum", "table_name", "ordinal_position")
+                .flatMap(name -> from.fields().stream()
+                        .filter(field -> field.name().equals(name))
+                        .limit(1))
+                .map(Names.Field::value)
+                .filter(value -> value.type().isInteger() || value.type() == Type.TEXT)
+                .toList();
+    }
+
+    /** Whether values of this type are oids that are read and written as names. */
+    static boolean namesObjects(String type) {
+        return OBJECT_TYPES.contains(type);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** A value that must have one type with others. Beside objects, a bare literal is the name of one. */
@@ -194,7 +301,18 @@ final class CatalogBinder {
     private Expr oidOf(ObjectType object, Expr operand, int at) {
         Typing typing = binder.typing();
         if (operand.type().isInteger()) {
+<<<<<<< HEAD
             return unsigned(operand);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            return operand;
+=======
+            return typing.coerce(operand, Type.OID);
+        }
+        if (operand instanceof Expr.Literal literal
+                && literal.value() instanceof String digits
+                && digits.matches("[0-9]+")) {
+            return typing.coerce(operand, Type.OID);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         Expr name = typing.resolved(operand);
         ErrorCode missing = switch (object) {
@@ -204,8 +322,16 @@ final class CatalogBinder {
         };
         Expr unknown = Exprs.call(
                 Op.RAISE,
+<<<<<<< HEAD
                 Type.INTEGER,
                 Exprs.errorCode(missing),
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                Type.INTEGER,
+                Exprs.errorCode(ErrorCode.INDEX_NOT_FOUND),
+=======
+                Type.OID,
+                Exprs.errorCode(ErrorCode.INDEX_NOT_FOUND),
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 typing.function(
                         "concat",
                         List.of(Typing.string(object.sqlName() + " \""), name, Typing.string("\" does not exist"))));

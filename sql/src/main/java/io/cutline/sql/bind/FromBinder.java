@@ -1,5 +1,6 @@
 package io.cutline.sql.bind;
 
+import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
@@ -61,18 +62,23 @@ final class FromBinder {
             case Query.Aliased aliased -> aliased.alias().at();
             case Query.Join join -> join.at();
             case Query.Derived _ -> 0;
+            case Query.TableFunction function -> function.call().at();
         };
     }
 
     /** @param lateral what a LATERAL query sees: the items before it as well */
     private Source from(Query.From from, Scope lateral) {
-        if ((from instanceof Query.Table || from instanceof Query.Derived) && ++items > MAX_ITEMS) {
+        if (!(from instanceof Query.Join || from instanceof Query.Aliased) && ++items > MAX_ITEMS) {
             throw ErrorCode.TOO_COMPLEX.error("one FROM clause can join at most ", MAX_ITEMS, " tables");
         }
         return switch (from) {
             case Query.Table table -> table(table);
             case Query.Derived derived ->
                 derived(new QueryBinder(binder).query(derived.query(), derived.lateral() ? lateral : outer));
+            case Query.TableFunction function ->
+                function(function, function.call().name(), lateral);
+            case Query.Aliased(Query.TableFunction function, Query.Alias alias) ->
+                aliased(function(function, alias.table(), lateral), alias);
             case Query.Aliased aliased -> aliased(from(aliased.from(), lateral), aliased.alias());
             case Query.Join join -> join(join, lateral);
         };
@@ -81,6 +87,8 @@ final class FromBinder {
     private Source table(Query.Table table) {
         String name = String.join(".", Scope.withoutSchema(table.name()));
         Optional<Output> with = table.name().size() == 1 ? outer.withQuery(name) : Optional.empty();
+        with.filter(found -> found.rows() instanceof Node.WorkTable)
+                .ifPresent(found -> binder.readOnce((Node.WorkTable) found.rows(), name, table.at()));
         Optional<Output> query = with.or(() -> binder.catalog().table(table));
         if (query.isPresent()) {
             Source rows = derived(query.get());
@@ -88,14 +96,51 @@ final class FromBinder {
                     rows.rows(),
                     Names.table(table.name().getLast(), rows.names().fields()));
         }
-        List<Mapping.Field> mapped = binder.index(name, table.at()).mapping().fields();
+        IndexInfo index = binder.index(name, table.at());
+        List<Mapping.Field> mapped = index.mapping().fields();
         List<Column> columns = Lists.concat(Lists.map(mapped, Mapping.Field::column), Column.HIDDEN);
         List<Ref> variables = Lists.map(columns, column -> workspace.fresh(column.type()));
         List<Field> fields = IntStream.range(0, columns.size())
                 .mapToObj(i -> new Field(columns.get(i).name(), variables.get(i), ObjectType.NONE, i >= mapped.size())
                         .markingRow(columns.get(i).equals(Column.ID)))
                 .toList();
-        return new Source(new Node.Scan(name, columns, variables), Names.table(name, fields));
+        return new Source(new Node.Scan(index.name(), columns, variables), Names.table(name, fields));
+    }
+
+    /** A function sees the items before it, with or without LATERAL. Its one column has the table's name. */
+    private Source function(Query.TableFunction function, String name, Scope lateral) {
+        Term.Call written = function.call();
+        Optional<Output> listed = written.args().isEmpty() && !function.ordinality()
+                ? binder.catalog().tableFunction(written.name())
+                : Optional.empty();
+        if (listed.isPresent()) {
+            Source rows = derived(listed.get());
+            return new Source(rows.rows(), Names.table(name, rows.names().fields()));
+        }
+        TermBinder terms = new TermBinder(binder, lateral.nest(Names.NONE, "functions in FROM"));
+        List<Expr> calls = written.name().equals("unnest") && written.args().size() > 1
+                ? Lists.map(
+                        written.args(),
+                        array -> terms.tableFunction(new Term.Call("unnest", List.of(array), written.at())))
+                : List.of(terms.tableFunction(written));
+        Node rows;
+        if (calls.getFirst() instanceof Expr.Call call && call.op().returnsSet()) {
+            rows = SetCalls.expand(workspace, Node.oneRow(), calls, workspace.fresh(calls));
+        } else {
+            Unnester one = new Unnester(workspace, Node.oneRow());
+            Expr value = one.value(binder.typing().resolved(calls.getFirst()));
+            rows = workspace.project(one.node(), List.of(value, new Expr.Literal(Type.BIGINT, 1L)));
+        }
+        List<Ref> results = rows.columns()
+                .subList(
+                        rows.columns().size() - calls.size() - 1, rows.columns().size());
+        List<Field> fields = Lists.map(
+                results.subList(0, calls.size()),
+                result -> new Field(calls.size() > 1 ? "unnest" : name, result, false));
+        if (function.ordinality()) {
+            fields.add(new Field("ordinality", results.getLast(), false));
+        }
+        return new Source(rows, Names.table(name, fields));
     }
 
     private Source derived(Output output) {

@@ -2,6 +2,7 @@ package io.cutline.sql.bind;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
@@ -16,6 +17,11 @@ import io.cutline.plan.algebra.Terms;
 import io.cutline.plan.algebra.Workspace;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.parse.SqlException;
+<<<<<<< HEAD
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.sql.parse.Term;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -23,9 +29,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 
 /**
- * The groups and aggregates of one SELECT.
+ * The groups and aggregates of one SELECT, and with them the other calls that do not go row by row.
  *
  * <p>Its clauses are first bound over the rows of FROM, with a variable in place of each aggregate. {@link #overGroups} then
  * makes each of them a value over the groups.
@@ -41,9 +50,24 @@ final class Grouping {
     private final Map<Measure, Ref> measures = new LinkedHashMap<>();
     private final Map<Expr, Ref> keys = new LinkedHashMap<>();
 
+<<<<<<< HEAD
     Grouping(Binder binder, Names names) {
         this.workspace = binder.workspace();
         this.catalog = binder.catalog();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    Grouping(Workspace workspace, Names names) {
+        this.workspace = workspace;
+=======
+    private final Map<List<Expr>, Ref> masks = new LinkedHashMap<>();
+    private final Windows windows;
+    private final SetCalls sets;
+    private List<Set<Expr>> groupingSets = List.of(Set.of());
+
+    Grouping(Workspace workspace, Names names) {
+        this.windows = new Windows(workspace);
+        this.sets = new SetCalls(workspace);
+        this.workspace = workspace;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.names = names;
         this.rowVariables = names.variables();
     }
@@ -55,22 +79,80 @@ final class Grouping {
                 _ -> workspace.instants().define(workspace.fresh(function.type()), function.args()));
     }
 
+    /** The variable that holds {@code GROUPING(keys)}. */
+    Ref absentKeys(List<Expr> asked) {
+        if (asked.size() >= Integer.SIZE) {
+            throw ErrorCode.TOO_MANY_ARGUMENTS.error("GROUPING must have fewer than 32 arguments");
+        }
+        return masks.computeIfAbsent(asked, _ -> workspace.fresh(Type.INTEGER));
+    }
+
+    Windows windows() {
+        return windows;
+    }
+
+    SetCalls sets() {
+        return sets;
+    }
+
+    /** Fails, with this code for a window function, if these values need more than one row of their input. */
+    void requireRowValues(List<Expr> values, ErrorCode code, String place) {
+        if (windows.areReadBy(values)) {
+            throw code.error("window functions are not allowed in ", place);
+        } else if (sets.areReadBy(values)) {
+            throw ErrorCode.UNSUPPORTED.error("set-returning functions are not allowed in ", place);
+        }
+    }
+
     boolean hasAggregates() {
-        return !measures.isEmpty();
+        return !measures.isEmpty() || !masks.isEmpty();
     }
 
     boolean readsAggregate(List<Expr> exprs) {
-        return workspace.reads(exprs).intersects(Terms.variables(List.copyOf(measures.values())));
+        return workspace
+                .reads(exprs)
+                .intersects(Terms.variables(Lists.concat(List.copyOf(measures.values()), List.copyOf(masks.values()))));
+    }
+
+    /** Takes the keys of GROUP BY, and gives the rows with any sets that those read. */
+    Node groupBy(List<Term> items, Function<Term, Expr> keyOf, Node rows) {
+        List<Expr> written = new ArrayList<>();
+        groupingSets = GroupingSets.of(items, term -> {
+            written.add(keyOf.apply(term));
+            return written.getLast();
+        });
+        if (windows.areReadBy(written)) {
+            throw ErrorCode.WINDOWING_ERROR.error("window functions are not allowed in GROUP BY");
+        } else if (!masks.keySet().stream().allMatch(written::containsAll)) {
+            throw ErrorCode.GROUPING_ERROR.error(
+                    "arguments to GROUPING must be grouping expressions of the associated query level");
+        }
+        Optional<Node.Expand> expanded = sets.run(rows, written, call -> {
+            if (readsAggregate(List.of(call))) {
+                throw ErrorCode.GROUPING_ERROR.error("aggregate functions are not allowed in GROUP BY");
+            }
+            return call;
+        });
+        expanded.ifPresent(expand -> rowVariables.or(Terms.variables(expand.results())));
+        written.forEach(this::groupBy);
+        return expanded.isPresent() ? expanded.get() : rows;
     }
 
     /** A plain column keeps its variable, so that subqueries over the groups can read it. */
-    void groupBy(Expr key) {
+    private void groupBy(Expr key) {
         keys.computeIfAbsent(key, _ -> isRowColumn(key) ? (Ref) key : workspace.fresh(key));
     }
 
     /** Fails if the value reads a column that varies within a group. */
     Expr overGroups(Expr value, int at) {
+<<<<<<< HEAD
         Expr grouped = replaceKeys(value, new HashMap<>());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        Expr grouped = replaceKeys(value);
+=======
+        // Even a constant is NULL in a set that lacks it.
+        Expr grouped = groupingSets.size() > 1 && keys.containsKey(value) ? keys.get(value) : replaceKeys(value);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         BitSet read = workspace.reads(List.of(grouped));
         names.tables().forEach((table, fields) -> {
             for (Field field : fields) {
@@ -104,13 +186,30 @@ final class Grouping {
                         measure.distinct(),
                         measure.filter() == null
                                 ? -1
-                                : inputs.add(measure.filter()).index()));
-        return new Node.Aggregate(inputs.over(rows), groupBy, calls, List.copyOf(measures.values()));
+                                : inputs.add(measure.filter()).index(),
+                        false,
+                        measure.function().order()));
+        List<Ref> results = List.copyOf(measures.values());
+        return groupingSets.size() == 1 && masks.isEmpty()
+                ? new Node.Aggregate(inputs.over(rows), groupBy, calls, results)
+                : new GroupingSets(workspace, groupingSets, masks).aggregate(inputs.over(rows), keys, calls, results);
     }
 
     /** {@code sum(a / b) FILTER (WHERE b <> 0)} must not divide by zero. */
+<<<<<<< HEAD
     private Expr admitted(Expr arg, Expr filter) {
         return filter == null || !(Exprs.canFail(arg) || workspace.hasSubquery(arg)) ? arg : Terms.onlyIf(filter, arg);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private static Expr admitted(Expr arg, Expr filter) {
+        return filter == null || !Exprs.canFail(arg)
+                ? arg
+                : Exprs.call(Op.CASE, arg.type(), filter, arg, new Expr.Literal(arg.type(), null));
+=======
+    static Expr admitted(Expr arg, Expr filter) {
+        return filter == null || !Exprs.canFail(arg)
+                ? arg
+                : Exprs.call(Op.CASE, arg.type(), filter, arg, new Expr.Literal(arg.type(), null));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /**
@@ -156,7 +255,8 @@ final class Grouping {
     private void requireGroupedById(String table, List<Field> fields, Field read, int at) {
         List<Field> ids =
                 Lists.filter(fields, field -> field.hidden() && field.name().equals(Column.ID.name()));
-        if (ids.isEmpty() || !ids.stream().allMatch(id -> keys.containsKey(id.value()))) {
+        if (ids.isEmpty()
+                || !ids.stream().allMatch(id -> groupingSets.stream().allMatch(set -> set.contains(id.value())))) {
             throw ungrouped("column \"" + table + "." + read.name() + '"', at);
         }
     }

@@ -2,9 +2,11 @@ package io.cutline.sql.bind;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Terms;
@@ -16,9 +18,12 @@ import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.Query.SetOperator;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Binds WITH, VALUES and the set operations. */
@@ -41,7 +46,34 @@ final class QueryBinder {
     }
 
     Output query(Query query, Scope outer) {
+<<<<<<< HEAD
         return query(query, outer, Reader.QUERY);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        Scope scope = query.with().isEmpty() ? outer : with(query.with(), outer);
+        if (query.body() instanceof Query.Select select) {
+            return new SelectBinder(binder, scope).select(select, query);
+        }
+        Output output = body(query.body(), scope);
+        if (query.orderBy().isEmpty() && query.offset() == null && query.limit() == null) {
+            return output;
+        }
+        Output finished = new Output(binder.finish(output), output.names());
+        return new SelectBinder(binder, scope).order(finished, query);
+=======
+        Scope scope = query.with().isEmpty() ? outer : with(query.with(), outer);
+        if (query.body() instanceof Query.Select select) {
+            return new SelectBinder(binder, scope).select(select, query);
+        }
+        return ordered(body(query.body(), scope), query, scope);
+    }
+
+    private Output ordered(Output output, Query query, Scope scope) {
+        if (query.orderBy().isEmpty() && query.offset() == null && query.limit() == null) {
+            return output;
+        }
+        Output finished = new Output(binder.finish(output), output.names());
+        return new SelectBinder(binder, scope).order(finished, query);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     Output query(Query query, Scope outer, Reader reader) {
@@ -86,12 +118,20 @@ final class QueryBinder {
         Map<String, Output> queries = new HashMap<>();
         Scope scope = outer.nest(queries);
         for (Query.With with : definitions) {
+<<<<<<< HEAD
             Output output = binder.finish(query(with.query(), scope));
             Output named = new Output(output.rows(), renamed(output.names(), with.name()), output.objects());
             // A single use has none to agree with, and so its guards may enter it.
             if (with.mentions() > 1) {
                 workspace.pin(named.rows());
             }
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            Output output = query(with.query(), scope);
+            Output named = new Output(binder.finish(output), renamed(output.names(), with.name()));
+=======
+            Output output = with.recursive() ? recursive(with, scope) : query(with.query(), scope);
+            Output named = new Output(binder.finish(output), renamed(output.names(), with.name()));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             if (queries.put(with.name().table(), named) != null) {
                 throw new SqlException(
                         ErrorCode.DUPLICATE_ALIAS,
@@ -100,6 +140,64 @@ final class QueryBinder {
             }
         }
         return scope;
+    }
+
+    /** One of the queries after WITH RECURSIVE, which need not refer to itself. */
+    private Output recursive(Query.With with, Scope outer) {
+        Query query = with.query();
+        // Until its columns are known, to read it is an error.
+        Map<String, Output> itself =
+                new HashMap<>(Map.of(with.name().table(), new Output(binder.newWorkTable(List.of()), List.of())));
+        Scope around = outer.nest(itself);
+        if (!(query.body() instanceof Query.Compound(Query.Body first, List<Query.Step> steps))
+                || !steps.getLast().operator().name().startsWith("UNION")) {
+            return query(query, around);
+        }
+        Scope scope = with(query.with(), around);
+        Query.Step last = steps.getLast();
+        Output seed = compound(new Query.Compound(first, steps.subList(0, steps.size() - 1)), scope);
+        Node start = binder.finish(seed);
+        Node.WorkTable table = binder.newWorkTable(workspace.fresh(start.columns()));
+        itself.put(with.name().table(), new Output(table, renamed(seed.names(), with.name())));
+        Output step = body(last.operand(), scope);
+        boolean distinct = last.operator() == SetOperator.UNION;
+        if (!binder.isRead(table)) {
+            Node rows = Binder.at(last.at(), () -> combine(last.operator(), seed, step));
+            return ordered(new Output(distinct ? rows.distinct() : rows, seed.names()), query, scope);
+        } else if (!query.orderBy().isEmpty() || query.offset() != null || query.limit() != null) {
+            throw SqlException.unsupported("ORDER BY, OFFSET or LIMIT in a recursive query", last.at());
+        } else if (!passesRowsOf(step.rows(), table, Collections.newSetFromMap(new IdentityHashMap<>()))) {
+            throw new SqlException(
+                    ErrorCode.INVALID_RECURSION,
+                    "a recursive reference must not be aggregated, in a subquery, or on the optional side of a join",
+                    last.at());
+        }
+        List<List<Expr>> typed =
+                Binder.at(last.at(), () -> unify(List.of(List.copyOf(start.columns()), step.values()), "UNION"));
+        if (!typed.getFirst().equals(start.columns())) {
+            throw new SqlException(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "a column of a recursive query has a narrower type in its non-recursive term than overall",
+                    last.at(),
+                    "Cast the output of the non-recursive term.");
+        }
+        List<Ref> columns = holding(workspace.fresh(start.columns()), typed);
+        return new Output(
+                new Node.Recursive(
+                        table.id(), columns, start, workspace.project(step.rows(), typed.getLast()), distinct),
+                seed.names());
+    }
+
+    /** Whether each of the node's rows can stem from one of the table's. */
+    private static boolean passesRowsOf(Node node, Node.WorkTable table, Set<Node> seen) {
+        List<Node> inputs = switch (node) {
+            case Node.Join join
+            when join.kind() != Kind.INNER -> join.kind() == Kind.FULL ? List.of() : List.of(join.left());
+            case Node.Aggregate aggregate when !aggregate.calls().isEmpty() -> List.of();
+            default -> node.inputs();
+        };
+        return table.equals(node)
+                || inputs.stream().anyMatch(input -> seen.add(input) && passesRowsOf(input, table, seen));
     }
 
     private Output body(Query.Body body, Scope scope) {
@@ -151,28 +249,83 @@ final class QueryBinder {
             // In a run of UNIONs only the last need remove duplicates.
             boolean distinctLater = i + 1 < steps.size() && steps.get(i + 1).operator() == SetOperator.UNION;
             left = new Output(
+<<<<<<< HEAD
                     step.operator() == SetOperator.UNION_ALL || distinctLater ? rows : rows.distinct(),
                     left.names(),
                     unified.objects());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                    step.operator() == SetOperator.UNION_ALL || distinctLater ? rows : rows.distinct(), left.names());
+=======
+                    step.operator().name().endsWith("_ALL") || distinctLater ? rows : rows.distinct(), left.names());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         return left;
     }
 
     /** The result may have duplicates. */
+<<<<<<< HEAD
     private Node combine(SetOperator operator, Node left, Node right, List<List<Expr>> typed) {
         Node first = typed.getFirst().equals(left.columns()) && left instanceof Node.Union
                 ? left
                 : computed(left, typed.getFirst());
         Node second = computed(right, typed.getLast());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private Node combine(SetOperator operator, Output left, Output right) {
+        String name = operator == SetOperator.UNION_ALL ? "UNION" : operator.name();
+        List<List<Expr>> typed = unify(List.of(left.values(), right.values()), name);
+        if (left.values().isEmpty()) {
+            throw ErrorCode.UNSUPPORTED.error(name, " of no columns is not supported");
+        }
+        Node first = typed.getFirst().equals(left.rows().columns()) && left.rows() instanceof Node.Union
+                ? left.rows()
+                : workspace.project(left.rows(), typed.getFirst());
+        Node second = workspace.project(right.rows(), typed.getLast());
+=======
+    private Node combine(SetOperator operator, Output left, Output right) {
+        String name = operator.name().replace("_ALL", "");
+        List<List<Expr>> typed = unify(List.of(left.values(), right.values()), name);
+        if (left.values().isEmpty()) {
+            throw ErrorCode.UNSUPPORTED.error(name, " of no columns is not supported");
+        }
+        Node first = typed.getFirst().equals(left.rows().columns()) && left.rows() instanceof Node.Union
+                ? left.rows()
+                : workspace.project(left.rows(), typed.getFirst());
+        Node second = workspace.project(right.rows(), typed.getLast());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         if (operator == SetOperator.INTERSECT || operator == SetOperator.EXCEPT) {
             Kind kind = operator == SetOperator.INTERSECT ? Kind.SEMI : Kind.ANTI;
             IntStream.range(0, first.columns().size())
                     .forEach(i -> workspace.instants().meet(Lists.map(typed, row -> row.get(i))));
             return new Node.Join(kind, first, second, Exprs.and(Terms.same(first.columns(), second.columns())));
         }
+        if (operator == SetOperator.INTERSECT_ALL || operator == SetOperator.EXCEPT_ALL) {
+            return byCounts(operator == SetOperator.INTERSECT_ALL, counted(first), counted(second));
+        }
         return first instanceof Node.Union union
                 ? new Node.Union(holding(union.columns(), typed), Lists.concat(union.arms(), List.of(second)))
                 : new Node.Union(holding(workspace.fresh(first.columns()), typed), List.of(first, second));
+    }
+
+    private Node.Aggregate counted(Node rows) {
+        var count = new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, -1);
+        return new Node.Aggregate(rows, rows.columns(), List.of(count), List.of(workspace.fresh(Type.BIGINT)));
+    }
+
+    /** Gives each row as often as the lesser of its two counts, or else as their difference. */
+    private Node byCounts(boolean intersect, Node.Aggregate left, Node.Aggregate right) {
+        Node both = new Node.Join(
+                intersect ? Kind.INNER : Kind.LEFT,
+                left,
+                right,
+                Exprs.and(Terms.same(left.groupBy(), right.groupBy())));
+        Expr times = Exprs.call(
+                intersect ? Op.LEAST : Op.SUBTRACT,
+                Type.BIGINT,
+                left.results().getFirst(),
+                right.resultOrEmpty(0, right.results().getFirst()));
+        Expr one = new Expr.Literal(Type.BIGINT, 1L);
+        List<Expr> repeats = List.of(Exprs.call(Op.GENERATE_SERIES, Type.BIGINT, one, times, one));
+        return workspace.project(SetCalls.expand(workspace, both, repeats, workspace.fresh(repeats)), left.groupBy());
     }
 
     /** Notes that each column takes its values from all these rows. */

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Binds one SELECT, with the ORDER BY and LIMIT that go with it. */
 final class SelectBinder {
@@ -55,17 +56,27 @@ final class SelectBinder {
         Grouping grouping = new Grouping(binder, from.names());
         Scope scope = outer.nest(from.names(), grouping);
         TermBinder terms = new TermBinder(binder, scope);
-        select.items().forEach(item -> addItem(item, select, scope, terms));
+        select.windows().forEach(grouping.windows()::define);
+        select.items().forEach(item -> addItem(item, scope, terms));
         Expr where = new TermBinder(binder, outer.nest(from.names(), "WHERE")).condition(select.where(), "WHERE");
         Expr having = terms.condition(select.having(), "HAVING");
         List<SortKey> orderBy = orderBy(query, terms);
         List<Integer> distinctOn = Lists.map(select.distinctOn(), term -> position(term, "DISTINCT ON", terms));
+<<<<<<< HEAD
         select.groupBy().forEach(key -> groupBy(key, scope, terms));
         if (select.distinct()) {
             requireKeysSelected();
         }
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        select.groupBy().forEach(key -> groupBy(key, scope, terms));
+=======
+        grouping.requireRowValues(List.of(having), ErrorCode.WINDOWING_ERROR, "HAVING");
+        values.forEach(grouping.sets()::requireUnconditional);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
-        Node rows = Unnester.filter(workspace, from.rows(), where);
+        Node rows = grouping.groupBy(
+                select.groupBy(), key -> groupKey(key, scope, terms), Unnester.filter(workspace, from.rows(), where));
+        UnaryOperator<Expr> overRows = value -> value;
         if (grouping.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null) {
             for (int i = 0; i < values.size(); i++) {
                 values.set(i, grouping.overGroups(values.get(i), offsets.get(i)));
@@ -73,7 +84,26 @@ final class SelectBinder {
             Expr kept = select.having() == null
                     ? having
                     : grouping.overGroups(having, select.having().at());
+            overRows = value -> grouping.overGroups(value, offsets.getFirst());
+            // They may read columns that a group's _id determines, which must be known by now.
+            Lists.map(Lists.concat(grouping.windows().inputs(), grouping.sets().calls()), overRows);
             rows = Unnester.filter(workspace, grouping.aggregate(rows), kept);
+        } else if (orderBy.isEmpty() && !select.distinct() && distinctOn.isEmpty() && binder.isOutermost(query)) {
+            for (Expr key : binder.catalog().columnOrder(from.names())) {
+                orderBy.add(new SortKey(values.size(), false, false));
+                values.add(key);
+                offsets.add(0);
+            }
+        }
+        rows = grouping.windows().compute(rows, overRows);
+        Optional<Node.Expand> expanded = grouping.sets().run(rows, values, overRows);
+        if (expanded.isPresent()) {
+            rows = expanded.get();
+            if (!orderBy.isEmpty() && !select.distinct()) {
+                // What one row gives stays in its order.
+                orderBy.add(new SortKey(values.size(), false, false));
+                values.add(expanded.get().results().getLast());
+            }
         }
         rows = unnested(rows);
         return sorted(select.distinct() ? distinct(rows) : rows, distinctOn, orderBy, query);
@@ -102,17 +132,25 @@ final class SelectBinder {
         return unnester.node();
     }
 
-    private void addItem(Query.Item item, Query.Select select, Scope scope, TermBinder terms) {
+    private void addItem(Query.Item item, Scope scope, TermBinder terms) {
         if (item.term() instanceof Term.Star star) {
             for (Field field : scope.expand(star)) {
                 binder.name(field.value());
                 addColumn(field, star.at());
             }
         } else {
+<<<<<<< HEAD
             Expr value = item.term() instanceof Term.RowNumber number
                     ? new RowNumbers(binder, outer).bind(number, select, scope.names())
                     : reader == Reader.CLIENT ? terms.forClient(item.term()) : terms.bind(item.term());
             String name = item.alias() != null ? item.alias() : terms.label(item.term());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            Expr value = item.term() instanceof Term.RowNumber number
+                    ? new RowNumbers(binder, outer).bind(number, select, scope.names())
+                    : terms.shown(item.term());
+=======
+            Expr value = terms.shown(item.term());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             addColumn(
                     new Field(name, value, terms.objectOf(item.term())),
                     item.term().at());
@@ -151,11 +189,7 @@ final class SelectBinder {
     }
 
     /** Unlike ORDER BY, GROUP BY takes a name for a column of FROM before it takes it for a column of the result. */
-    private void groupBy(Term term, Scope scope, TermBinder terms) {
-        if (term instanceof Term.Row row) {
-            row.items().forEach(item -> groupBy(item, scope, terms));
-            return;
-        }
+    private Expr groupKey(Term term, Scope scope, TermBinder terms) {
         boolean namesInput = term instanceof Term.Name name
                 && name.parts().size() == 1
                 && Names.find(scope.names().fields(), name.parts().getFirst(), name.at())
@@ -166,7 +200,7 @@ final class SelectBinder {
             throw new SqlException(
                     ErrorCode.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY", term.at());
         }
-        scope.aggregates().groupBy(key);
+        return key;
     }
 
     /** The column of the result that a term gives the number or the name of. Its type is settled by that. */

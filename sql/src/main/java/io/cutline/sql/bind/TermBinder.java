@@ -2,23 +2,39 @@ package io.cutline.sql.bind;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.typing.Typing;
+<<<<<<< HEAD
 import io.cutline.core.expr.value.Casts;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.core.expr.value.TextFormat;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Subquery;
+<<<<<<< HEAD
 import io.cutline.plan.algebra.Terms;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.catalog.Definitions;
 import io.cutline.sql.parse.Declared;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.plan.algebra.Workspace;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
 import java.util.ArrayList;
+<<<<<<< HEAD
 import java.util.BitSet;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +51,7 @@ final class TermBinder {
     private static final Map<String, String> OPPOSITES =
             Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
 
+<<<<<<< HEAD
     private static final Set<String> CHOOSE_AN_ARGUMENT = Set.of("coalesce", "greatest", "least");
 
     /** These give a plain oid for an oid or an object. */
@@ -45,6 +62,12 @@ final class TermBinder {
 
     /** The functions that PostgreSQL has for a real as well. */
     private static final Set<String> KEEP_A_REAL = Set.of("abs", "pg_typeof");
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** The functions that would spell out an argument of any type. */
+    private static final Set<String> TAKE_TEXT =
+            Set.of("concat", "concat_ws", "format", "quote_literal", "quote_nullable", "to_json", "json_build_object");
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     private final Binder binder;
     private final Conversions conversions;
@@ -60,6 +83,7 @@ final class TermBinder {
     }
 
     Expr bind(Term term) {
+<<<<<<< HEAD
         return withNow(expr(term));
     }
 
@@ -70,6 +94,20 @@ final class TermBinder {
 
     private Expr withNow(Expr value) {
         return Exprs.rewrite(value, node -> {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        return Exprs.rewrite(expr(term), node -> {
+=======
+        return finished(expr(term));
+    }
+
+    /** The call of a function in FROM, which may give a set. */
+    Expr tableFunction(Term.Call call) {
+        return finished(Binder.at(call.at(), () -> new CallBinder(binder, scope).call(call, this::bind)));
+    }
+
+    private Expr finished(Expr expr) {
+        return Exprs.rewrite(expr, node -> {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             // Typing may use one operand twice, and every later walk would pay for each use.
             binder.step();
             return node instanceof Expr.Call call && call.op() == Op.NOW
@@ -78,6 +116,7 @@ final class TermBinder {
         });
     }
 
+<<<<<<< HEAD
     /** The term must have been bound. */
     ObjectType objectOf(Term term) {
         return switch (term) {
@@ -165,6 +204,32 @@ final class TermBinder {
         }
         ObjectType object = objectOf(term);
         return object.isObject() ? binder.catalog().shown(object, withNow(value), term.at()) : value;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    /** A term as a client sees it: an object's name, where expressions have its oid. */
+    Expr shown(Term term) {
+        Expr value = bind(term);
+        return term instanceof Term.Cast cast && CatalogBinder.namesObjects(cast.type())
+                ? binder.catalog().nameOf(cast, value)
+                : value;
+=======
+    /** A term as a client sees it: an object's name, where expressions have its oid. */
+    Expr shown(Term term) {
+        if (term instanceof Term.Cast cast && namesObjectsInArray(cast)) {
+            return unsupported(new Term.Unsupported(
+                    "showing a " + cast.type().substring(1) + "[] is not supported", List.of(term), cast.at()));
+        }
+        Expr value = bind(term);
+        return term instanceof Term.Cast cast && CatalogBinder.namesObjects(cast.type())
+                ? binder.catalog().nameOf(cast, value)
+                : value;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    }
+
+    /** A term that is about to become text. */
+    private Expr named(Term term) {
+        return term instanceof Term.Cast cast && (CatalogBinder.namesObjects(cast.type()) || namesObjectsInArray(cast))
+                ? shown(term)
+                : expr(term);
     }
 
     /** TRUE for an absent one. */
@@ -177,8 +242,14 @@ final class TermBinder {
         return ownName(term)
                 .orElse(
                         switch (term) {
+<<<<<<< HEAD
                             case Term.Cast cast -> cast.type();
                             case Term.Collated collated -> label(collated.operand());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                            case Term.Cast cast -> cast.type();
+=======
+                            case Term.Cast cast -> cast.type().replaceFirst("^_", "");
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                             case Term.Case _ -> "case";
                             default -> "?column?";
                         });
@@ -187,11 +258,12 @@ final class TermBinder {
     private Optional<String> ownName(Term term) {
         return switch (term) {
             case Term.Name name -> Optional.of(scope.column(name).name());
-            case Term.Call call -> Optional.of(call.name());
+            case Term.Call call -> Optional.of(call.name().substring(call.name().lastIndexOf('.') + 1));
             case Term.Cast cast -> ownName(cast.operand());
             case Term.Collated collated -> ownName(collated.operand());
             case Term.Case choice -> ownName(choice.otherwise());
-            case Term.RowNumber _ -> Optional.of("row_number");
+            case Term.Array _, Term.ArrayOfRows _ -> Optional.of("array");
+            case Term.Subscript subscript -> ownName(subscript.array());
             case Term.Exists _ -> Optional.of("exists");
             case Term.Scalar scalar ->
                 Optional.of(subquery(scalar.query()).names().getFirst());
@@ -230,18 +302,31 @@ final class TermBinder {
                         like.ignoreCase());
             case Term.Case choice -> choice(choice);
             case Term.Cast cast -> cast(cast);
+<<<<<<< HEAD
             case Term.Collated collated -> collated(expr(collated.operand()));
             case Term.Call call -> call(call);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            case Term.Call call ->
+                new CallBinder(binder, scope).call(call, Typing.isAggregate(call.name()) ? this::bind : this::expr);
+=======
+            case Term.Call call -> call(call);
+            case Term.Array array -> typing.array(Lists.map(array.items(), this::expr));
+            case Term.ArrayOfRows array -> arrayOf(subquery(array.query()));
+            case Term.Subscript subscript ->
+                typing.subscript(expr(subscript.array()), Lists.map(subscript.places(), this::expr));
+            case Term.Elementwise test -> elementwise(test);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             case Term.Scalar scalar -> scalar(scalar);
             case Term.Exists exists ->
                 standIn(new Subquery.Exists(subquery(exists.query()).rows()));
             case Term.Quantified quantified -> quantified(quantified);
             case Term.Unsupported missing -> unsupported(missing);
-            case Term.RowNumber _ -> throw SqlException.unsupported("the window function row_number", term.at());
+            case Term.GroupingSets _ -> throw new IllegalStateException("grouping sets stand only in GROUP BY");
             case Term.Star _, Term.Row _ -> throw SqlException.unsupported("a whole row as a value", term.at());
         });
     }
 
+<<<<<<< HEAD
     private Expr prefix(Term.Prefix prefix) {
         Expr value = typing.prefix(prefix.symbol(), expr(prefix.operand()));
         requireNoOid("operator " + prefix.symbol(), List.of(prefix.operand()));
@@ -353,11 +438,81 @@ final class TermBinder {
             throw ErrorCode.UNSUPPORTED.error("pg_typeof of text that may be a varchar or a name is not supported");
         }
         return object.isOid() ? object.sqlName() : value.type().sqlName();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    private Expr call(Term.Call call) {
+        boolean standsApart = Typing.isAggregate(call.name())
+                || call.over() != null
+                || call.name().equals("grouping");
+        Expr value = new CallBinder(binder, scope)
+                .call(call, standsApart ? this::bind : TAKE_TEXT.contains(call.name()) ? this::named : this::expr);
+        if (!(value instanceof Expr.Call function && function.op().returnsSet())) {
+            return value;
+        }
+        if (scope.aggregates() == null) {
+            throw ErrorCode.UNSUPPORTED.error("set-returning functions are not allowed in ", scope.clause());
+        }
+        return scope.aggregates().sets().add(finished(value));
+    }
+
+    /** The query's order becomes the aggregate's own, since a correlated subquery is not run in order. */
+    private Expr arrayOf(Output output) {
+        if (output.names().size() != 1) {
+            throw ErrorCode.SYNTAX_ERROR.error("subquery must return only one column");
+        }
+        Workspace workspace = binder.workspace();
+        Node.Project selected = (Node.Project) output.rows();
+        List<SortKey> keys =
+                selected.input() instanceof Node.Sort sort && sort.partition().isEmpty() ? sort.keys() : List.of();
+        List<Expr> args = new ArrayList<>(selected.values());
+        List<SortKey> order = Lists.map(
+                keys,
+                key -> key.moved(variable -> {
+                    args.add(Lists.filter(selected.input().columns(), column -> column.index() == variable)
+                            .getFirst());
+                    return args.size() - 1;
+                }));
+        Grouping all = new Grouping(workspace, Names.NONE);
+        Expr array = all.measure(OrderedAggregates.gathering(args, order), false, null);
+        Expr gathered =
+                standIn(new Subquery.Scalar(workspace.project(all.aggregate(selected.input()), List.of(array))));
+        return Exprs.call(Op.COALESCE, array.type(), gathered, typing.array(List.of(), array.type()));
+    }
+
+    private Expr elementwise(Term.Elementwise test) {
+        String symbol = test.symbol();
+        if (!OPPOSITES.containsKey(symbol) && !symbol.matches("!?~~?\\*?")) {
+            throw SqlException.unsupported(symbol + " with ANY or ALL", test.at());
+        }
+        String opposite = OPPOSITES.getOrDefault(symbol, symbol.startsWith("!") ? symbol.substring(1) : "!" + symbol);
+        Expr any = typing.any(test.all() ? opposite : symbol, expr(test.left()), expr(test.array()));
+        return test.all() ? Exprs.not(any) : any;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private Expr cast(Term.Cast cast) {
+<<<<<<< HEAD
         if (objectOf(cast).isObject()) {
             return binder.catalog().cast(new Field("", bind(cast.operand()), objectOf(cast.operand())), cast);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        if (CatalogBinder.namesObjects(cast.type())) {
+            return binder.catalog().oidOf(cast, expr(cast.operand()));
+=======
+        if (cast.type().endsWith("bpchar")
+                && cast.modifiers().isEmpty()
+                && binder.catalog().isRead()) {
+            // The catalog's codes of one letter are text.
+            return cast(new Term.Cast(cast.operand(), cast.type().replace("bpchar", "varchar"), List.of(1), cast.at()));
+        } else if (namesObjectsInArray(cast)) {
+            return oidsOf(cast);
+        } else if (cast.operand() instanceof Term.Array array && cast.type().startsWith("_")) {
+            String element = cast.type().substring(1);
+            return typing.array(
+                    Lists.map(array.items(), item -> cast(new Term.Cast(item, element, cast.modifiers(), cast.at()))),
+                    Typing.type(cast.type()));
+        } else if (CatalogBinder.namesObjects(cast.type())) {
+            return binder.catalog().oidOf(cast, expr(cast.operand()));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         } else if (cast.type().equals("regproc")) {
             binder.noteOtherText();
             return binder.catalog()
@@ -369,6 +524,7 @@ final class TermBinder {
             }
             return typing.cast(named(cast.operand()), cast.type(), cast.modifiers());
         }
+<<<<<<< HEAD
         Field operand = field(cast.operand());
         return operand.object().isOid() || objectOf(cast).isOid()
                 ? binder.catalog().cast(operand, cast)
@@ -381,6 +537,38 @@ final class TermBinder {
                     "collations are not supported by type ", text.type().sqlName());
         }
         return text;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        boolean toName = cast.operand() instanceof Term.Cast && Typing.type(cast.type()) == Type.TEXT;
+        return typing.cast(toName ? shown(cast.operand()) : expr(cast.operand()), cast.type(), cast.modifiers());
+=======
+        boolean toName = Typing.type(cast.type()).scalar() == Type.TEXT;
+        return typing.cast(toName ? named(cast.operand()) : expr(cast.operand()), cast.type(), cast.modifiers());
+    }
+
+    private static boolean namesObjectsInArray(Term.Cast cast) {
+        return cast.type().startsWith("_")
+                && CatalogBinder.namesObjects(cast.type().substring(1));
+    }
+
+    /** An array such as {@code regtype[]} must be spelled out, since each name in it is a subquery. */
+    private Expr oidsOf(Term.Cast cast) {
+        List<Term> names = switch (cast.operand()) {
+            case Term.Array array -> array.items();
+            case Term.Text(String text, int at) ->
+                ((SqlArray) TextFormat.parse(Type.TEXT_ARRAY, text))
+                        .stream()
+                                .<Term>map(name -> name == null ? new Term.Null(at) : new Term.Text((String) name, at))
+                                .toList();
+            default -> null;
+        };
+        String element = cast.type().substring(1);
+        return names == null
+                ? unsupported(new Term.Unsupported(
+                        "a cast of a column to " + element + "[] is not supported", List.of(cast.operand()), cast.at()))
+                : typing.array(
+                        Lists.map(names, name -> cast(new Term.Cast(name, element, List.of(), cast.at()))),
+                        Type.OID_ARRAY);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** Clients ask the catalog about things that Cutline never has, so there it fails only if a row reaches it. */
@@ -417,6 +605,7 @@ final class TermBinder {
     private Expr infix(String symbol, Term left, Term right) {
         boolean rows = left instanceof Term.Row && (right instanceof Term.Row || right instanceof Term.Scalar);
         if (symbol.equals("||")) {
+<<<<<<< HEAD
             return append(left, right);
         } else if (!OPPOSITES.containsKey(symbol)) {
             Field first = field(left);
@@ -430,6 +619,14 @@ final class TermBinder {
             return value;
         } else if (!rows) {
             return compare(symbol, List.of(field(left)), List.of(field(right))).getFirst();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        if (!rows || !OPPOSITES.containsKey(symbol)) {
+            return typing.operator(symbol, expr(left), expr(right));
+=======
+            return typing.operator(symbol, named(left), named(right));
+        } else if (!rows || !OPPOSITES.containsKey(symbol)) {
+            return typing.operator(symbol, expr(left), expr(right));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         List<Field> lefts = items(left);
         List<Field> rights = right instanceof Term.Scalar scalar ? onlyRow(scalar) : items(right);

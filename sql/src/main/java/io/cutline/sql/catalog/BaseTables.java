@@ -9,7 +9,10 @@ import java.util.Optional;
 public interface BaseTables {
     BaseTables NONE = (_, _) -> Optional.empty();
 
-    /** Values are boxed as a vector boxes them. */
+    /** In a table, it stands for the value that the session's setting of this name has when the statement runs. */
+    record SettingValue(String name) {}
+
+    /** Other values are boxed as a vector boxes them. */
     record Table(List<Column> columns, List<List<Object>> rows) {}
 
     /** @param readable the indices that the caller may read */

@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The views and functions of {@code catalog.sql}. */
+/** The views and functions of {@code views.sql} and {@code functions.sql}. */
 public final class Definitions {
     /** An expression in which the parameters are columns. */
     public record Macro(List<String> parameters, Term body) {}
@@ -25,11 +25,30 @@ public final class Definitions {
     private static final Map<String, List<Macro>> FUNCTIONS = new HashMap<>();
 
     static {
+<<<<<<< HEAD
         String text = Resource.text(Definitions.class, "catalog.sql");
         Effort.unstoppable(() -> Lexer.statements(text).forEach(Definitions::define));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        try {
+            Lexer.statements(Resources.toString(Definitions.class.getResource("catalog.sql"), StandardCharsets.UTF_8))
+                    .forEach(Definitions::define);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+=======
+        Lexer.statements(resource("views.sql") + resource("functions.sql")).forEach(Definitions::define);
     }
 
     private Definitions() {}
+
+    static String resource(String name) {
+        try {
+            return Resources.toString(Definitions.class.getResource(name), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    }
 
     public static Optional<Query> view(String schema, String name) {
         return Optional.ofNullable(VIEWS.get(schema + "." + name));

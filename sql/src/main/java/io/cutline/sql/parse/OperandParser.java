@@ -1,6 +1,7 @@
 package io.cutline.sql.parse;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.parse.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,13 +56,23 @@ final class OperandParser {
         List<Term> items = terms.termsInParentheses();
         int dot = tokens.at();
         if (tokens.accept(".")) {
-            tokens.take();
+            Token field = tokens.take();
+            // The one composite value that clients ask for has an array's elements and their places.
+            if (items.getFirst() instanceof Term.Call call
+                    && call.name().equals("information_schema._pg_expandarray")
+                    && field.text().matches("[xn]")) {
+                List<Term> args = field.text().equals("x")
+                        ? call.args()
+                        : Lists.concat(call.args(), List.of(new Term.Numeral("1", at)));
+                return new Term.Call(call.name() + "." + field.text(), args, at);
+            }
             return new Term.Unsupported("a composite value is not supported", items, dot);
         }
         return items.size() == 1 ? items.getFirst() : new Term.Row(items, at);
     }
 
     private Term worded(int at) {
+<<<<<<< HEAD
         tokens.refuse("an array", "array", "[");
         tokens.refuse("VARIADIC", "variadic");
         tokens.refuse("COLLATION FOR", "collation", "for");
@@ -69,6 +80,20 @@ final class OperandParser {
         if (tokens.accept("array")) {
             var _ = subquery.get();
             return Term.Unsupported.array(List.of(), at);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        tokens.refuse("an array", "array", "[");
+        if (tokens.accept("array")) {
+            var _ = subquery.get();
+            return Term.Unsupported.array(List.of(), at);
+=======
+        if (tokens.accept("array", "[")) {
+            tokens.refuse("an array of more than one dimension", "[");
+            List<Term> items = tokens.sees("]") ? List.of() : tokens.list(terms::term);
+            tokens.expect("]");
+            return new Term.Array(items, at);
+        } else if (tokens.accept("array")) {
+            return new Term.ArrayOfRows(subquery.get(), at);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         } else if (tokens.accept("null")) {
             return new Term.Null(at);
         } else if (tokens.sees("true") || tokens.sees("false")) {
@@ -149,31 +174,28 @@ final class OperandParser {
         tokens.expect("(");
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
         String function = name.equals("trim") ? trimFunction() : name;
+<<<<<<< HEAD
         List<Term> args = tokens.sees(")") ? List.of() : arguments(keyword ? name : "");
         tokens.refuse("ORDER BY in a call of " + name, "order");
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        List<Term> args = tokens.sees(")") ? List.of() : arguments(name);
+        tokens.refuse("ORDER BY in a call of " + name, "order");
+=======
+        List<Term> args = tokens.sees(")") ? List.of() : arguments(name);
+        List<Query.Order> order = terms.orderBy();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         tokens.refuse("a named argument", "=>");
         tokens.refuse("a named argument", ":");
         tokens.expect(")");
-        tokens.refuse("WITHIN GROUP", "within", "group");
+        boolean withinGroup = order.isEmpty() && tokens.accept("within", "group");
+        order = withinGroup ? tokens.inParentheses(terms::orderBy) : order;
         Term filter = null;
         if (tokens.accept("filter", "(", "where")) {
             filter = terms.term();
             tokens.expect(")");
         }
-        if (name.equals("row_number") && args.isEmpty() && filter == null && tokens.accept("over", "(")) {
-            return rowNumber(at);
-        }
-        tokens.refuse("the window function " + name, "over");
-        return new Term.Call(function, args, distinct, filter, at);
-    }
-
-    private Term rowNumber(int at) {
-        List<Term> partition = tokens.accept("partition", "by") ? tokens.list(terms::term) : List.of();
-        Term key = tokens.accept("order", "by") ? terms.term() : null;
-        if (key == null || !tokens.accept(")")) {
-            throw SqlException.unsupported("the window function row_number", at);
-        }
-        return new Term.RowNumber(partition, key, at);
+        Query.Window over = tokens.accept("over") ? new WindowParser(tokens, terms).over() : null;
+        return new Term.Call(function, args, distinct, order, withinGroup, filter, over, at);
     }
 
     /** Some of the standard's functions have keywords where others have commas. */

@@ -14,9 +14,8 @@ import java.util.function.Supplier;
 public final class Parser {
     /** PostgreSQL's other commands, which deserve a better answer than a syntax error. */
     private static final Set<String> UNSUPPORTED = Tokens.words("""
-            alter analyze call checkpoint close cluster comment copy create declare delete do drop execute fetch grant
-            import insert listen load lock merge move notify prepare reassign refresh reindex release revoke savepoint
-            security truncate unlisten update vacuum""");
+            alter analyze call checkpoint cluster comment copy create delete do drop execute grant import insert listen
+            load lock merge notify prepare reassign refresh reindex revoke security truncate update vacuum""");
 
     private static final Set<String> IGNORED_OPTIONS =
             Tokens.words("verbose costs settings buffers wal timing summary");
@@ -39,7 +38,7 @@ public final class Parser {
         return parsed;
     }
 
-    /** Whether it can only be a {@link Statement.Read}. Any other statement is a command, a COPY, or wrong. */
+    /** Whether it can only be a {@link Statement.Read}. Any other statement is a command, COPY, DECLARE, or wrong. */
     public static boolean startsQuery(List<Token> statement) {
         return statement.getFirst().isIn(STARTS_READ);
     }
@@ -63,10 +62,27 @@ public final class Parser {
         } else if (tokens.accept("deallocate")) {
             tokens.accept("prepare");
             return new Statement.Deallocate(tokens.accept("all") ? null : tokens.name());
+        } else if (AccessParser.comesNext(tokens)) {
+            return new AccessParser(tokens).statement();
         } else if (tokens.accept("discard")) {
             return discard();
         } else if (tokens.accept("copy")) {
             return new CopyParser(tokens).copy();
+        } else if (tokens.accept("declare")) {
+            return new CursorParser(tokens).declare();
+        } else if (tokens.sees("fetch") || tokens.sees("move")) {
+            return new CursorParser(tokens).fetch();
+        } else if (tokens.accept("close")) {
+            return new Statement.Close(tokens.accept("all") ? null : tokens.name());
+        } else if (tokens.accept("savepoint")) {
+            return new Statement.Savepoint(tokens.name());
+        } else if (tokens.accept("release")) {
+            return new Statement.Release(savepoint());
+        } else if (tokens.accept("unlisten")) {
+            if (!tokens.accept("*")) {
+                tokens.name();
+            }
+            return new Statement.Unlisten();
         }
         Mode mode = tokens.accept("explain") ? explainMode() : Mode.RUN;
         refuseOtherCommands(tokens);
@@ -178,11 +194,20 @@ public final class Parser {
 
     private Statement end(boolean commit) {
         tokens.acceptAny("work", "transaction");
-        tokens.refuse("SAVEPOINT", "to");
+        if (!commit && tokens.accept("to")) {
+            return new Statement.RollbackTo(savepoint());
+        }
         tokens.refuse("PREPARE TRANSACTION", "prepared");
         tokens.refuse("AND CHAIN", "and", "chain");
         tokens.accept("and", "no", "chain");
         return new Statement.End(commit);
+    }
+
+    private String savepoint() {
+        if (tokens.peek(1).isWord()) {
+            tokens.expect("savepoint");
+        }
+        return tokens.name();
     }
 
     private Statement discard() {

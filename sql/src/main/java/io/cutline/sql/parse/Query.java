@@ -1,11 +1,31 @@
 package io.cutline.sql.parse;
 
+import io.cutline.core.expr.WindowCall;
 import java.util.List;
 
 /** A query as it was written. A clause that was left out is empty, or null if it is a single term. */
 public record Query(List<With> with, Body body, List<Order> orderBy, Term offset, Term limit) {
+<<<<<<< HEAD
     /** @param mentions how often a table of that name is read in the query that defines it, which is at least how often it is used */
     public record With(Alias name, Query query, int mentions) {}
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    public record With(Alias name, Query query) {}
+=======
+    public record With(Alias name, Query query, boolean recursive) {}
+
+    /**
+     * @param base the name of the window that it adds to, or null
+     * @param frame null for the default
+     * @param bare whether it is only that name, without parentheses
+     */
+    public record Window(String base, boolean bare, List<Term> partition, List<Order> order, Frame frame, int at) {}
+
+    public record Frame(WindowCall.Frame.Unit unit, Bound start, Bound end, WindowCall.Frame.Exclusion exclusion) {}
+
+    public record Bound(WindowCall.Bound.Side side, Term offset) {}
+
+    public record NamedWindow(String name, Window window) {}
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     public record Order(Term term, boolean descending, boolean nullsFirst) {}
 
@@ -24,7 +44,8 @@ public record Query(List<With> with, Body body, List<Order> orderBy, Term offset
             List<From> from,
             Term where,
             List<Term> groupBy,
-            Term having)
+            Term having,
+            List<NamedWindow> windows)
             implements Body {}
 
     public record Values(List<Term.Row> rows) implements Body {}
@@ -40,7 +61,9 @@ public record Query(List<With> with, Body body, List<Order> orderBy, Term offset
         UNION,
         UNION_ALL,
         INTERSECT,
-        EXCEPT
+        INTERSECT_ALL,
+        EXCEPT,
+        EXCEPT_ALL
     }
 
     /** An item of FROM. */
@@ -49,6 +72,8 @@ public record Query(List<With> with, Body body, List<Order> orderBy, Term offset
     public record Table(List<String> name, int at) implements From {}
 
     public record Derived(Query query, boolean lateral) implements From {}
+
+    public record TableFunction(Term.Call call, boolean ordinality) implements From {}
 
     public record Aliased(From from, Alias alias) implements From {}
 

@@ -37,12 +37,18 @@ final class QueryParser {
         int namedBefore = tablesNamed.size();
         List<Query.With> with = List.of();
         if (tokens.accept("with")) {
-            tokens.refuse("WITH RECURSIVE", "recursive");
-            with = tokens.list(this::with);
+            boolean recursive = tokens.accept("recursive");
+            with = tokens.list(() -> with(recursive));
         }
         Body body = unions();
+<<<<<<< HEAD
         int at = tokens.at();
         List<Query.Order> orderBy = tokens.accept("order", "by") ? tokens.list(this::order) : List.of();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        List<Query.Order> orderBy = tokens.accept("order", "by") ? tokens.list(this::order) : List.of();
+=======
+        List<Query.Order> orderBy = terms.orderBy();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Term offset = offset();
         Term limit = limit();
         offset = offset == null ? offset() : offset;
@@ -77,12 +83,13 @@ final class QueryParser {
         return subqueries.computeIfAbsent(new Spelling(tokens.takenSince(start)), _ -> query);
     }
 
-    private Query.With with() {
+    private Query.With with(boolean recursive) {
         Alias name = alias();
         tokens.expect("as");
         if (!tokens.accept("not", "materialized")) {
             tokens.accept("materialized");
         }
+<<<<<<< HEAD
         return new Query.With(name, tokens.inParentheses(this::query), 0);
     }
 
@@ -103,6 +110,22 @@ final class QueryParser {
         boolean descending = !tokens.accept("asc") && tokens.accept("desc");
         boolean nullsFirst = tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
         return new Query.Order(term, descending, nullsFirst);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        return new Query.With(name, tokens.inParentheses(this::query));
+    }
+
+    private Query.Order order() {
+        Term term = terms.term();
+        tokens.refuse("ORDER BY USING", "using");
+        boolean descending = !tokens.accept("asc") && tokens.accept("desc");
+        boolean nullsFirst = tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
+        return new Query.Order(term, descending, nullsFirst);
+=======
+        Query query = tokens.inParentheses(this::query);
+        tokens.refuse("SEARCH in a recursive query", "search");
+        tokens.refuse("CYCLE in a recursive query", "cycle");
+        return new Query.With(name, query, recursive);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private Term offset() {
@@ -150,11 +173,11 @@ final class QueryParser {
     }
 
     private SetOperator setOperator() {
-        if (tokens.accept("union", "all")) {
-            return SetOperator.UNION_ALL;
-        }
+
         String word = tokens.take().text().toUpperCase(Locale.ROOT);
-        tokens.refuse(word + " ALL", "all");
+        if (tokens.accept("all")) {
+            return SetOperator.valueOf(word + "_ALL");
+        }
         tokens.accept("distinct");
         return SetOperator.valueOf(word);
     }
@@ -167,7 +190,7 @@ final class QueryParser {
             return new Query.Values(tokens.list(this::row));
         } else if (tokens.accept("table")) {
             List<Query.Item> all = List.of(new Query.Item(new Term.Star(List.of(), tokens.at()), null));
-            return new Query.Select(false, List.of(), all, List.of(table()), null, List.of(), null);
+            return new Query.Select(false, List.of(), all, List.of(table()), null, List.of(), null, List.of());
         }
         tokens.expect("select");
         return select();
@@ -189,8 +212,9 @@ final class QueryParser {
                 ? tokens.list(this::groupKey)
                 : List.of();
         Term having = tokens.accept("having") ? terms.term() : null;
-        tokens.refuse("a window function", "window");
-        return new Query.Select(distinct, distinctOn, items, from, where, groupBy, having);
+        List<Query.NamedWindow> windows =
+                tokens.accept("window") ? tokens.list(new WindowParser(tokens, terms)::definition) : List.of();
+        return new Query.Select(distinct, distinctOn, items, from, where, groupBy, having, windows);
     }
 
     private boolean endsSelectList() {
@@ -208,10 +232,16 @@ final class QueryParser {
 
     private Term groupKey() {
         tokens.refuse("GROUP BY DISTINCT", "distinct");
-        tokens.refuse("ROLLUP", "rollup", "(");
-        tokens.refuse("CUBE", "cube", "(");
-        tokens.refuse("GROUPING SETS", "grouping", "sets");
         int at = tokens.at();
+        if (tokens.accept("grouping", "sets")) {
+            int level = tokens.descend();
+            List<Term> sets = tokens.inParentheses(() -> tokens.list(this::groupKey));
+            tokens.ascendTo(level);
+            return new Term.GroupingSets(Term.GroupingSets.Form.LISTED, sets, at);
+        } else if (tokens.sees("rollup", "(") || tokens.sees("cube", "(")) {
+            var form = Term.GroupingSets.Form.valueOf(tokens.take().text().toUpperCase(Locale.ROOT));
+            return new Term.GroupingSets(form, terms.termsInParentheses(), at);
+        }
         return tokens.accept("(", ")") ? new Term.Row(List.of(), at) : terms.term();
     }
 
@@ -264,14 +294,29 @@ final class QueryParser {
         boolean lateral = tokens.accept("lateral");
         From from;
         if (tokens.seesSubquery()) {
-            Query query = SearchPath.accept(tokens).orElseGet(() -> tokens.inParentheses(this::query));
-            from = new Query.Derived(query, lateral);
+            from = new Query.Derived(tokens.inParentheses(this::query), lateral);
+        } else if (seesCall()) {
+            from = tableFunction();
         } else {
             from = tokens.sees("(") ? tokens.inParentheses(this::joins) : table();
         }
         from = tokens.accept("as") || tokens.seesName() ? new Query.Aliased(from, alias()) : from;
         tokens.refuse("TABLESAMPLE", "tablesample");
         return from;
+    }
+
+    private boolean seesCall() {
+        tokens.refuse("ROWS FROM", "rows", "from");
+        return tokens.peek().isWord()
+                && tokens.peek(tokens.peek(1).is(".") ? 3 : 1).is("(");
+    }
+
+    private From tableFunction() {
+        Term term = terms.term();
+        if (!(term instanceof Term.Call call)) {
+            throw SqlException.unsupported("this expression in FROM", term.at());
+        }
+        return new Query.TableFunction(call, tokens.accept("with", "ordinality"));
     }
 
     private From table() {

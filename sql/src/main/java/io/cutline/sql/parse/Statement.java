@@ -1,7 +1,10 @@
 package io.cutline.sql.parse;
 
+import io.cutline.cluster.state.AccessChange;
 import io.cutline.sql.CopyFormat;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** One statement as it was written. */
 public sealed interface Statement {
@@ -17,8 +20,20 @@ public sealed interface Statement {
     /** COPY TO STDOUT. The query is a statement of its own, so that it is planned and cached as any other. */
     record Copy(List<Token> query, CopyFormat format) implements Statement {}
 
-    /** A statement about the session itself. */
+    /** DECLARE. Like COPY's, its query is a statement of its own. */
+    record Declare(String name, List<Token> query, boolean held, boolean binary) implements Statement {}
+
+    /** A statement that needs no plan. Most are about the session itself. */
     sealed interface Command extends Statement {}
+
+    /**
+     * A statement about users and roles.
+     *
+     * @param changes given the function that hashes a password
+     * @param text as it may be logged
+     */
+    record Access(String tag, Function<UnaryOperator<String>, List<AccessChange>> changes, String text)
+            implements Command {}
 
     /** No statement at all. */
     record Empty() implements Command {}
@@ -44,6 +59,21 @@ public sealed interface Statement {
 
     /** A null name stands for ALL. */
     record Deallocate(String name) implements Command {}
+
+    record Savepoint(String name) implements Command {}
+
+    record Release(String savepoint) implements Command {}
+
+    record RollbackTo(String savepoint) implements Command {}
+
+    /** FETCH, or MOVE. */
+    record Fetch(String cursor, long rows, boolean move) implements Command {}
+
+    /** A null name stands for ALL. */
+    record Close(String cursor) implements Command {}
+
+    /** There is no LISTEN, so this has nothing to undo. Pools send it before they lend a connection again. */
+    record Unlisten() implements Command {}
 
     /** ALL, or one of the things that we never hold. */
     record Discard(String what) implements Command {}

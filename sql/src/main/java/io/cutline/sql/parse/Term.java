@@ -47,9 +47,10 @@ public sealed interface Term {
 
     record Case(Term operand, List<Term> whens, List<Term> thens, Term otherwise, int at) implements Term {}
 
-    /** The type has PostgreSQL's internal name, such as {@code int4}. */
+    /** The type has PostgreSQL's internal name, such as {@code int4}, or {@code _int4} for an array of those. */
     record Cast(Term operand, String type, List<Integer> modifiers, int at) implements Term {}
 
+<<<<<<< HEAD
     /** All collations that are taken sort alike. But ORDER BY and GROUP BY must not take the operand for a column of the result. */
     record Collated(Term operand, int at) implements Term {}
 
@@ -57,22 +58,60 @@ public sealed interface Term {
     record Call(String name, List<Term> args, boolean distinct, Term filter, int at) implements Term {
         Call(String name, List<Term> args, int at) {
             this(name, args, false, null, at);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    /** A function or an aggregate. The one argument of {@code count(*)} is a {@link Star}. */
+    record Call(String name, List<Term> args, boolean distinct, Term filter, int at) implements Term {
+        Call(String name, List<Term> args, int at) {
+            this(name, args, false, null, at);
+=======
+    /**
+     * A function or an aggregate. The one argument of {@code count(*)} is a {@link Star}.
+     *
+     * @param order that among the arguments, or else that of WITHIN GROUP
+     */
+    record Call(
+            String name,
+            List<Term> args,
+            boolean distinct,
+            List<Query.Order> order,
+            boolean withinGroup,
+            Term filter,
+            Query.Window over,
+            int at)
+            implements Term {
+        public Call(String name, List<Term> args, int at) {
+            this(name, args, false, List.of(), false, null, null, at);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
-    /** {@code row_number() OVER (PARTITION BY ... ORDER BY key)}. */
-    record RowNumber(List<Term> partition, Term key, int at) implements Term {}
+    /** {@code ARRAY[...]}. */
+    record Array(List<Term> items, int at) implements Term {}
+
+    /** {@code ARRAY(query)}. */
+    record ArrayOfRows(Query query, int at) implements Term {}
+
+    /** With one place an element, and with two a slice. */
+    record Subscript(Term array, List<Term> places, int at) implements Term {}
+
+    /** An operator with ANY or ALL of an array's elements. */
+    record Elementwise(Term left, String symbol, boolean all, Term array, int at) implements Term {}
+
+    /** An item of GROUP BY that stands for several sets of keys. */
+    record GroupingSets(Form form, List<Term> items, int at) implements Term {
+        public enum Form {
+            ROLLUP,
+            CUBE,
+            LISTED
+        }
+    }
 
     /**
      * Something that Cutline lacks, but whose end the parser could find. The binder decides when to refuse it.
      *
      * @param operands what it reads of this query
      */
-    record Unsupported(String message, List<Term> operands, int at) implements Term {
-        static Unsupported array(List<Term> operands, int at) {
-            return new Unsupported("an array is not supported", operands, at);
-        }
-    }
+    record Unsupported(String message, List<Term> operands, int at) implements Term {}
 
     record Row(List<Term> items, int at) implements Term {}
 

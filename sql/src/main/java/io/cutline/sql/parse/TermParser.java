@@ -59,6 +59,19 @@ final class TermParser {
         return tokens.inParentheses(() -> tokens.list(this::term));
     }
 
+    /** Empty if no ORDER BY comes next. */
+    List<Query.Order> orderBy() {
+        return tokens.accept("order", "by") ? tokens.list(this::order) : List.of();
+    }
+
+    private Query.Order order() {
+        Term term = term();
+        tokens.refuse("ORDER BY USING", "using");
+        boolean descending = !tokens.accept("asc") && tokens.accept("desc");
+        boolean nullsFirst = tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
+        return new Query.Order(term, descending, nullsFirst);
+    }
+
     /** A term whose operators all bind tighter than {@code floor}. */
     private Term above(Level floor) {
         int depth = tokens.descend();
@@ -124,7 +137,7 @@ final class TermParser {
             case OR -> chain(left, Op.OR, "or", level);
             case AND -> chain(left, Op.AND, "and", level);
             case IS -> test(left, at);
-            case PATTERN -> tokens.accept("not") ? not(pattern(left, at)) : pattern(left, at);
+            case PATTERN -> negatablePattern(left, at);
             case ZONE -> {
                 tokens.accept("at", "time", "zone");
                 yield new Term.Call("timezone", List.of(above(level), left), at);
@@ -171,10 +184,11 @@ final class TermParser {
     }
 
     private Term subscript(Term array, int at) {
-        Term index = tokens.sees(":") ? null : term();
-        if (index == null || !tokens.accept("]")) {
-            throw SqlException.unsupported("an array", at);
+        List<Term> places = new ArrayList<>(List.of(tokens.sees(":") ? new Term.Numeral("1", at) : term()));
+        if (tokens.accept(":")) {
+            places.add(tokens.sees("]") ? new Term.Numeral(String.valueOf(Integer.MAX_VALUE), at) : term());
         }
+<<<<<<< HEAD
         return Term.Unsupported.array(List.of(array, index), at);
     }
 
@@ -203,10 +217,44 @@ final class TermParser {
         tokens.refuse("an array of arrays", "[");
         tokens.refuse("an empty array", "]");
         Term in = new Term.InArray(left, tokens.list(this::term), at);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        return Term.Unsupported.array(List.of(array, index), at);
+    }
+
+    /** {@code name = ANY (current_schemas(implicit))}, which needs no array since the search path is fixed. */
+    private static Term inSearchPath(Term name, Term implicit, int at) {
+        Term isPublic = new Term.Infix("=", name, new Term.Text("public", at), at);
+        Term isCatalog = new Term.Infix("=", name, new Term.Text("pg_catalog", at), at);
+        return new Term.Logic(Op.OR, List.of(isPublic, new Term.Logic(Op.AND, List.of(implicit, isCatalog), at)), at);
+    }
+
+    /** There are no arrays, but one that is spelled out is only a list. */
+    private Term quantified(Term left, String symbol, boolean all, int at) {
+        if (tokens.seesSubquery()) {
+            return new Term.Quantified(left, symbol, all, subquery.get(), at);
+        } else if (!symbol.equals(all ? "<>" : "=") || !tokens.accept("(", "array", "[")) {
+            int arrayAt = tokens.at();
+            Term array = tokens.inParentheses(this::term);
+            return !all
+                            && symbol.equals("=")
+                            && array instanceof Term.Call call
+                            && call.name().equals("current_schemas")
+                            && call.args().size() == 1
+                    ? inSearchPath(left, call.args().getFirst(), at)
+                    : Term.Unsupported.array(List.of(left, array), arrayAt);
+        }
+        Term in = new Term.In(left, tokens.list(this::term), at);
+=======
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         tokens.expect("]");
-        tokens.refuse("an array", "::");
-        tokens.expect(")");
-        return all ? not(in) : in;
+        tokens.refuse("an array of more than one dimension", "[");
+        return new Term.Subscript(array, places, at);
+    }
+
+    private Term quantified(Term left, String symbol, boolean all, int at) {
+        return tokens.seesSubquery()
+                ? new Term.Quantified(left, symbol, all, subquery.get(), at)
+                : new Term.Elementwise(left, symbol, all, tokens.inParentheses(this::term), at);
     }
 
     private Term test(Term left, int at) {
@@ -229,6 +277,15 @@ final class TermParser {
         return negated ? not(test) : test;
     }
 
+    private Term negatablePattern(Term left, int at) {
+        boolean negated = tokens.accept("not");
+        if ((tokens.sees("like") || tokens.sees("ilike")) && tokens.peek(1).isIn(QUANTIFIERS)) {
+            String symbol = (negated ? "!" : "") + (tokens.take().is("like") ? "~~" : "~~*");
+            return quantified(left, symbol, tokens.take().is("all"), at);
+        }
+        return negated ? not(pattern(left, at)) : pattern(left, at);
+    }
+
     private Term pattern(Term left, int at) {
         tokens.refuse("SIMILAR TO", "similar");
         tokens.refuse("OVERLAPS", "overlaps");
@@ -240,9 +297,7 @@ final class TermParser {
             return between(left, at);
         }
         boolean ignoreCase = tokens.take().is("ilike");
-        if (tokens.peek().isIn(QUANTIFIERS)) {
-            throw SqlException.unsupported("LIKE with ANY or ALL", tokens.at());
-        }
+
         return new Term.Like(left, arithmetic(), tokens.accept("escape") ? arithmetic() : null, ignoreCase, at);
     }
 

@@ -37,6 +37,7 @@ public record Token(Kind kind, String text, int at) {
         return (kind == Kind.WORD || kind == Kind.SYMBOL) && keywords.contains(text);
     }
 
+<<<<<<< HEAD
     /** This parameter with its declared type, which thus reaches the binder and the key of its plan. */
     public Token declared(Declared type) {
         return type == Declared.PLAIN ? this : new Token(kind, digits() + ":" + type.name(), at);
@@ -59,17 +60,30 @@ public record Token(Kind kind, String text, int at) {
     }
 
     /** A statement for people to read: on one line, without comments, and cut short after about this many characters. */
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    /** A statement for people to read: on one line, without comments, and cut short after about this many characters. */
+=======
+    /** A statement for people to read: on one line, without comments or passwords, and cut short after about this many characters. */
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     public static String spell(List<Token> tokens, int mostCharacters) {
         StringBuilder text = new StringBuilder();
         int end = tokens.getFirst().at();
         for (int i = 0; i < tokens.size() && text.length() <= mostCharacters; i++) {
             String spelling = tokens.get(i).spelling();
-            text.append(tokens.get(i).at() > end ? " " : "").append(spelling);
+            text.append(tokens.get(i).at() > end ? " " : "").append(isPassword(tokens, i) ? "'***'" : spelling);
             end = tokens.get(i).at() + spelling.length();
         }
         return text.length() > mostCharacters
                 ? text.substring(0, mostCharacters) + "..."
                 : text.toString().strip();
+    }
+
+    /** A missing semicolon makes CREATE USER part of the query before it. */
+    private static boolean isPassword(List<Token> tokens, int i) {
+        return tokens.get(i).kind == Kind.STRING
+                && i > 0
+                && (tokens.get(i - 1).is("password")
+                        || (i > 1 && tokens.get(i - 2).is("password")));
     }
 
     private String spelling() {
@@ -82,7 +96,7 @@ public record Token(Kind kind, String text, int at) {
         };
     }
 
-    boolean isWord() {
+    public boolean isWord() {
         return kind == Kind.WORD || kind == Kind.QUOTED;
     }
 }

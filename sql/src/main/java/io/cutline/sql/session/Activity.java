@@ -1,15 +1,26 @@
 package io.cutline.sql.session;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.cutline.core.CutlineException;
+import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.sql.parse.Token;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,28 +29,62 @@ import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The queries that a node's sessions are running, and a record of those that have ended: metrics, and a log of the slow. */
+/** The queries that a node's sessions are running, and a record of those that have ended: metrics, logs, and the last few. */
 public final class Activity implements MeterBinder {
     private static final Logger SLOW = LoggerFactory.getLogger("SlowQueries");
     private static final Duration SLOW_AFTER = NodeSetting.SLOW_QUERY.time();
+    private static final boolean AUDITS_STATEMENTS = NodeSetting.AUDIT.choice().equals("statements");
     /** In an overload every query is slow. */
     private static final long LEAST_NANOS_BETWEEN_LINES = Duration.ofMillis(100).toNanos();
 
     private static final int MOST_CHARACTERS = 4000;
 
-    /** @param id never used twice while the node runs */
-    public record Running(long id, String user, Duration elapsed, String sql) {}
+    /** Of each kind of ended query. */
+    private static final int MOST_KEPT = 500;
 
-    private record Entry(Caller caller, List<Token> tokens, CancellationToken watch, long startNanos) {}
+    /** Why queries fail, by the class of their SQLSTATE. Any other class means that the statement was at fault. */
+    private static final Map<String, String> CAUSES =
+            ImmutableMap.of("53", "refused", "57", "cancelled", "58", "unavailable", "XX", "internal", "", "statement");
+
+    /** @param id never used twice while the node runs */
+    public record Running(long id, int processId, String user, String application, long elapsedMicros, String sql) {
+        public Duration elapsed() {
+            return Duration.of(elapsedMicros, ChronoUnit.MICROS);
+        }
+    }
+
+    /** @param sqlState 00000 if it did not fail */
+    public record Ended(Running query, long endMillis, String sqlState, String error) {
+        public String state() {
+            return error.isEmpty() ? "finished" : "failed";
+        }
+    }
+
+    private record Entry(
+            Caller caller,
+            int processId,
+            String application,
+            List<Token> tokens,
+            CancellationToken watch,
+            long startNanos) {}
 
     private final LongSupplier nanoTime;
+    private final InstantSource clock;
     private final Map<Long, Entry> entries = new ConcurrentHashMap<>();
     private final AtomicLong lastId = new AtomicLong();
     private volatile Optional<Timer> durations = Optional.empty();
+    private volatile Map<String, Counter> failures = Map.of();
+
+    /** These two are guarded by this. The slow and the failed are kept apart, or a busy node would forget them in seconds. */
+    private final Queue<Ended> ordinary = EvictingQueue.create(MOST_KEPT);
+
+    private final Queue<Ended> notable = EvictingQueue.create(MOST_KEPT);
+
     private long nextLineNanos;
     private long unlogged;
 
-    Activity(LongSupplier nanoTime) {
+    Activity(LongSupplier nanoTime, InstantSource clock) {
+        this.clock = clock;
         this.nanoTime = nanoTime;
         nextLineNanos = nanoTime.getAsLong();
     }
@@ -51,61 +96,125 @@ public final class Activity implements MeterBinder {
                         .mapToObj(Duration::ofMillis)
                         .toArray(Duration[]::new))
                 .register(meters));
+        failures = Map.copyOf(
+                Maps.transformValues(CAUSES, cause -> meters.counter("cutline.queries.failed", "cause", cause)));
     }
 
     /** The oldest first. Only an admin of the cluster sees other users' queries. */
     public List<Running> running(Caller viewer) {
+        return running(viewer, Integer.MAX_VALUE);
+    }
+
+    List<Running> running(Caller viewer, int most) {
         return new TreeMap<>(entries)
                 .entrySet().stream()
-                        .filter(entry -> maySee(viewer, entry.getValue()))
+                        .filter(entry ->
+                                maySee(viewer, entry.getValue().caller().name()))
+                        .limit(most)
                         .map(entry -> describe(entry.getKey(), entry.getValue()))
                         .toList();
     }
 
+    /** The last to end first. Up to half are slow or failed, and the rest are not. */
+    List<Ended> ended(Caller viewer, int most) {
+        List<List<Ended>> kinds;
+        synchronized (this) {
+            kinds = List.of(List.copyOf(ordinary), List.copyOf(notable));
+        }
+        return kinds.stream()
+                .flatMap(kind -> kind.reversed().stream()
+                        .filter(ended -> maySee(viewer, ended.query().user()))
+                        .limit(most / 2))
+                .sorted(Comparator.comparingLong(Ended::endMillis).reversed())
+                .toList();
+    }
+
     /** False if the caller can see no such query. */
     public boolean cancel(long id, Caller caller) {
-        Optional<Entry> entry = Optional.ofNullable(entries.get(id)).filter(found -> maySee(caller, found));
+        Optional<Entry> entry = Optional.ofNullable(entries.get(id))
+                .filter(found -> maySee(caller, found.caller().name()));
         entry.ifPresent(found -> found.watch().cancel("user request"));
         return entry.isPresent();
     }
 
     /** The query is listed until its watch is closed. */
-    void begin(Caller caller, List<Token> tokens, CancellationToken watch) {
+    void begin(Caller caller, int processId, String application, List<Token> tokens, CancellationToken watch) {
         long id = lastId.incrementAndGet();
-        entries.put(id, new Entry(caller, tokens, watch, nanoTime.getAsLong()));
-        watch.onClose(() -> Optional.ofNullable(entries.remove(id)).ifPresent(entry -> end(id, entry)));
+        entries.put(id, new Entry(caller, processId, application, tokens, watch, nanoTime.getAsLong()));
+        watch.onClose(failure -> Optional.ofNullable(entries.remove(id)).ifPresent(entry -> end(id, entry, failure)));
     }
 
-    private void end(long id, Entry entry) {
-        Duration took = elapsed(entry);
-        durations.ifPresent(timer -> timer.record(took));
-        if (took.compareTo(SLOW_AFTER) >= 0) {
-            log(id, entry);
-        }
-    }
-
-    private synchronized void log(long id, Entry entry) {
-        if (nanoTime.getAsLong() - nextLineNanos < 0) {
-            unlogged++;
-            return;
-        }
+    private void end(long id, Entry entry, Optional<CutlineException> failure) {
         Running query = describe(id, entry);
+        String sqlState = failure.map(e -> e.code().sqlState()).orElse("00000");
+        String error = failure.map(e -> Ascii.truncate(e.getMessage(), MOST_CHARACTERS, "..."))
+                .orElse("");
+        boolean slow = query.elapsed().compareTo(SLOW_AFTER) >= 0;
+        durations.ifPresent(timer -> timer.record(query.elapsed()));
+        if (failure.isPresent() && !failures.isEmpty()) {
+            failures.getOrDefault(sqlState.substring(0, 2), failures.get("")).increment();
+        }
+        Ended ended = new Ended(query, clock.millis(), sqlState, error);
+        synchronized (this) {
+            (slow || failure.isPresent() ? notable : ordinary).add(ended);
+        }
+        if (slow) {
+            log(query);
+        }
+        if (AUDITS_STATEMENTS) {
+            entry.caller()
+                    .audit()
+                    .log(
+                            Audit.Event.STATEMENT,
+                            ImmutableMap.of(
+                                    "sql",
+                                    query.sql(),
+                                    "sqlstate",
+                                    sqlState,
+                                    "elapsed_ms",
+                                    query.elapsed().toMillis()));
+        }
+    }
+
+    private void log(Running query) {
+        long skipped;
+        synchronized (this) {
+            if (nanoTime.getAsLong() - nextLineNanos < 0) {
+                unlogged++;
+                return;
+            }
+            skipped = unlogged;
+            unlogged = 0;
+            nextLineNanos = nanoTime.getAsLong() + LEAST_NANOS_BETWEEN_LINES;
+        }
         SLOW.warn(
                 "{} ms for {}{}: {}",
                 query.elapsed().toMillis(),
                 query.user(),
-                unlogged == 0 ? "" : ", after " + unlogged + " slow queries that were not logged",
+                skipped == 0 ? "" : ", after " + skipped + " slow queries that were not logged",
                 query.sql().replaceAll("\\p{Cntrl}", " "));
-        unlogged = 0;
-        nextLineNanos = nanoTime.getAsLong() + LEAST_NANOS_BETWEEN_LINES;
     }
 
+<<<<<<< HEAD
     private static boolean maySee(Caller viewer, Entry entry) {
         return viewer.isClusterAdmin() || viewer.isSameUser(entry.caller());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    private static boolean maySee(Caller viewer, Entry entry) {
+        return viewer.isClusterAdmin() || viewer.name().equals(entry.caller().name());
+=======
+    private static boolean maySee(Caller viewer, String user) {
+        return viewer.name().equals(user) || viewer.isClusterAdmin();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private Running describe(long id, Entry entry) {
-        return new Running(id, entry.caller().name(), elapsed(entry), Token.spell(entry.tokens(), MOST_CHARACTERS));
+        return new Running(
+                id,
+                entry.processId(),
+                entry.caller().name(),
+                Ascii.truncate(entry.application(), MOST_CHARACTERS, "..."),
+                elapsed(entry).toNanos() / 1000,
+                Token.spell(entry.tokens(), MOST_CHARACTERS));
     }
 
     private Duration elapsed(Entry entry) {

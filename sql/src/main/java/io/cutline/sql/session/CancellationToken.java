@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.rpc.Scheduler;
@@ -19,22 +20,40 @@ final class CancellationToken implements AutoCloseable {
     static final String STATEMENT_TIMEOUT = "statement timeout (statement_timeout)";
 
     private final Scheduler scheduler;
+    private final Optional<Limit> byRole;
+    private final long startNanos;
     private Optional<Scheduler.Timer> timer = Optional.empty();
     private CutlineException reason;
     private Consumer<CutlineException> stop = _ -> {};
 
-    private Runnable closed = () -> {};
+    private Consumer<Optional<CutlineException>> closed = _ -> {};
     private Optional<Ticket> ticket = Optional.empty();
 
     /** @param timeout zero for none */
     CancellationToken(Scheduler scheduler, Duration timeout) {
+        this(scheduler, timeout, Optional.empty());
+    }
+
+    /** @param byRole ends the statement that long after now, whatever {@link #limitTo} is told */
+    CancellationToken(Scheduler scheduler, Duration timeout, Optional<Limit> byRole) {
         this.scheduler = scheduler;
+        this.byRole = byRole;
+        startNanos = scheduler.nanoTime();
         limitTo(timeout, STATEMENT_TIMEOUT);
     }
 
     /** Replaces the time limit by one that counts from now, or by none if it is zero. */
     void limitTo(Duration timeout, String cause) {
         timer.ifPresent(Scheduler.Timer::cancel);
+        if (byRole.isPresent()) {
+            Duration left = Duration.ofMillis(byRole.get().value()).minusNanos(scheduler.nanoTime() - startNanos);
+            if (timeout.isZero() || timeout.compareTo(left) >= 0) {
+                timer = Optional.of(scheduler.schedule(
+                        left.isNegative() ? Duration.ZERO : left,
+                        () -> cancel(byRole.get().describe())));
+                return;
+            }
+        }
         timer = timeout.isZero() ? Optional.empty() : Optional.of(scheduler.schedule(timeout, () -> cancel(cause)));
     }
 
@@ -93,12 +112,30 @@ final class CancellationToken implements AutoCloseable {
         ticket.ifPresent(held -> held.used(cpuNanos));
     }
 
+<<<<<<< HEAD
     void onClose(Runnable action) {
         Runnable earlier = closed;
         closed = () -> {
             earlier.run();
             action.run();
         };
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    void onClose(Runnable action) {
+        closed = action;
+=======
+    /** The action is told why the statement failed, if it did. */
+    void onClose(Consumer<Optional<CutlineException>> action) {
+        closed = action;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    }
+
+    /** Says why the statement has failed, before this is closed. */
+    synchronized void failed(RuntimeException failure) {
+        reason = CutlineException.of(failure);
+    }
+
+    private synchronized Optional<CutlineException> failure() {
+        return Optional.ofNullable(reason);
     }
 
     synchronized void check() {
@@ -123,6 +160,6 @@ final class CancellationToken implements AutoCloseable {
         timer.ifPresent(Scheduler.Timer::cancel);
         onCancel(_ -> {});
         ticket.ifPresent(Ticket::close);
-        closed.run();
+        closed.accept(failure());
     }
 }

@@ -13,11 +13,26 @@ import io.cutline.core.memory.PooledCache;
 import io.cutline.core.memory.Reservation;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Token;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+<<<<<<< HEAD
 import java.util.concurrent.atomic.AtomicLong;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+=======
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -41,19 +56,26 @@ final class Compiler {
 
     private final Catalog catalog;
     private final BaseTables tables;
+    private final Optional<Function<Collection<String>, CompletableFuture<BaseTables>>> withActivity;
     private final PooledCache<String, Compiled> plans;
     private final Planners planners;
     private final Supplier<Memory> accounts;
 
     Compiler(Catalog catalog, ChildPool pool, Supplier<Memory> accounts) {
         this.tables = BaseTables.NONE;
+        this.withActivity = Optional.empty();
         this.catalog = catalog;
         this.plans = new PooledCache<>(pool, Math.min(pool.limitBytes() / 4 * 3, MAX_CACHE_BYTES));
         this.planners = new Planners();
         this.accounts = accounts;
     }
 
-    private Compiler(Catalog catalog, BaseTables tables, Compiler shared) {
+    private Compiler(
+            Catalog catalog,
+            BaseTables tables,
+            Optional<Function<Collection<String>, CompletableFuture<BaseTables>>> withActivity,
+            Compiler shared) {
+        this.withActivity = withActivity;
         this.tables = tables;
         this.catalog = catalog;
         this.plans = shared.plans;
@@ -62,12 +84,28 @@ final class Compiler {
     }
 
     /** The same cache and threads, with another view of the indices. */
-    Compiler over(Catalog view, BaseTables itsTables) {
-        return new Compiler(view, itsTables, this);
+    Compiler over(Catalog view, NodeTables itsTables, ClusterActivity everywhere) {
+        return new Compiler(view, itsTables, Optional.of(names -> itsTables.asking(everywhere, names)), this);
+    }
+
+    /** A planner's thread must not wait for other nodes, so a query that turns out to list their activity is planned twice. */
+    Planned compile(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
+        Planned planned = compileFromMemory(tokens, declared, zone, watch);
+        if (planned.compiled().baseTables().isEmpty()
+                || Collections.disjoint(planned.compiled().baseTables(), NodeTables.REMOTE)
+                || withActivity.isEmpty()) {
+            return planned;
+        }
+        return new Compiler(
+                        catalog,
+                        watch.await(withActivity.get().apply(planned.compiled().baseTables())),
+                        Optional.empty(),
+                        this)
+                .compile(tokens, declared, zone, watch);
     }
 
     /** A name that is unknown here may have been created through another node a moment ago, so it asks before refusing. */
-    Planned compile(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
+    private Planned compileFromMemory(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
         ClusterState known = catalog.state();
         Planned planned;
         try {
@@ -131,9 +169,17 @@ final class Compiler {
                 && shape.tokens().size() <= MAX_CACHED_TOKENS
                 && key.length() <= MAX_CACHED_KEY_LENGTH) {
             int bytes = 2 * key.length()
+<<<<<<< HEAD
                     + Math.clamp(compiled.extraBytes(), 0, 1 << 30)
                     + Compiled.BYTES_PER_TOKEN
                             * (TOKENS_OF_ANY_PLAN + shape.tokens().size());
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                    + PLAN_BYTES_PER_TOKEN
+                            * (TOKENS_OF_ANY_PLAN + shape.tokens().size());
+=======
+                    + PLAN_BYTES_PER_TOKEN
+                            * (TOKENS_OF_ANY_PLAN + shape.tokens().size() + compiled.impliedLiterals());
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             plans.put(compiled.usesZone() ? inZone(key, shape.zone()) : key, compiled, bytes);
         }
         return compiled;

@@ -20,6 +20,13 @@ record PreparedCommand(Statement.Command command, List<Type> parameterTypes) imp
     }
 
     @Override
+    public Optional<String> fetchesFrom() {
+        return command instanceof Statement.Fetch fetch && !fetch.move()
+                ? Optional.of(fetch.cursor())
+                : Optional.empty();
+    }
+
+    @Override
     public boolean isEmpty() {
         return command instanceof Statement.Empty;
     }

@@ -3,6 +3,7 @@ package io.cutline.sql.session;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Limit;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
@@ -45,6 +46,7 @@ final class Queries implements QueryResult.Owner {
 
     /** Starts the clock of a statement, which from now on is the one to cancel. */
     CancellationToken watch() {
+<<<<<<< HEAD
         return watch(Duration.ZERO);
     }
 
@@ -53,6 +55,14 @@ final class Queries implements QueryResult.Owner {
         Duration timeout = settings.duration(Setting.STATEMENT_TIMEOUT);
         Duration left = timeout.compareTo(spent) > 0 ? timeout.minus(spent) : Duration.ofNanos(1);
         active = new CancellationToken(host.scheduler(), timeout.isZero() ? timeout : left);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        active = new CancellationToken(host.scheduler(), settings.duration(Setting.STATEMENT_TIMEOUT));
+=======
+        active = new CancellationToken(
+                host.scheduler(),
+                settings.duration(Setting.STATEMENT_TIMEOUT),
+                host.caller().limit(Limit.Resource.STATEMENT_TIMEOUT));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return active;
     }
 
@@ -81,6 +91,7 @@ final class Queries implements QueryResult.Owner {
                 run(query, values, snapshot),
                 () -> runAtNewerCut(query, values, watch, compiled.columns()),
                 compiled.columns(),
+                new Effects(compiled.effects(), host, settings, transaction, watch),
                 watch,
                 this);
         open.add(result);
@@ -90,6 +101,7 @@ final class Queries implements QueryResult.Owner {
     private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot) {
         try {
             Engine.Query bound = bind(query.planned(), values, snapshot);
+<<<<<<< HEAD
             // Literals that were lifted are still in the tokens, and a query that has any has no other values.
             List<Expr.Literal> parameters = bound.params().subList(0, values.size());
             String zone = settings.get(Setting.TIME_ZONE);
@@ -97,6 +109,28 @@ final class Queries implements QueryResult.Owner {
                     ? cpuNanos -> host.recent().note(query.tokens(), parameters, zone, cpuNanos)
                     : _ -> {};
             return new QueryResult.Run(host.engine().start(bound), snapshot, answered);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            if (snapshot.report().isPresent()) {
+                // Literals that were lifted are still in the tokens, and a query that has any has no other values.
+                host.recent()
+                        .note(
+                                query.tokens(),
+                                bound.params().subList(0, values.size()),
+                                settings.get(Setting.TIME_ZONE));
+            }
+            return new QueryResult.Run(host.engine().start(bound), snapshot);
+=======
+            if (snapshot.report().isPresent()
+                    && query.planned().compiled().effects().isEmpty()) {
+                // Literals that were lifted are still in the tokens, and a query that has any has no other values.
+                host.recent()
+                        .note(
+                                query.tokens(),
+                                bound.params().subList(0, values.size()),
+                                settings.get(Setting.TIME_ZONE));
+            }
+            return new QueryResult.Run(host.engine().start(bound), snapshot);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         } catch (RuntimeException e) {
             snapshot.close();
             throw e;
@@ -202,7 +236,14 @@ final class Queries implements QueryResult.Owner {
         var dynamicFilterMode = Engine.DynamicFilterMode.valueOf(
                 settings.get(Setting.DYNAMIC_FILTER_MODE).toUpperCase(Locale.ROOT));
         snapshot.report().ifPresent(settings::noteCut);
-        return new Engine.Query(planned.compiled().plan(), params, indices, snapshot.cut(), cache, dynamicFilterMode);
+        return new Engine.Query(
+                planned.compiled().plan(),
+                params,
+                indices,
+                snapshot.cut(),
+                cache,
+                dynamicFilterMode,
+                host.caller().limit(Limit.Resource.QUERY_MEMORY));
     }
 
     @Override

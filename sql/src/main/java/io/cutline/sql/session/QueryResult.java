@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** A query that the engine is running. It lets go of its cut as soon as the rows end or fail. */
 final class QueryResult implements Result {
@@ -51,6 +52,7 @@ final class QueryResult implements Result {
     private static final Supplier<Optional<Run>> NO_RERUN = Optional::empty;
 
     private final List<Column> columns;
+    private final UnaryOperator<Batch> effects;
     private final CancellationToken watch;
     private final Owner owner;
     private Run run;
@@ -60,7 +62,14 @@ final class QueryResult implements Result {
     private boolean suspended;
 
     /** @param rerun starts the query at a newer cut, if that is allowed. It is used at most once, and before any row */
-    QueryResult(Run run, Supplier<Optional<Run>> rerun, List<Column> columns, CancellationToken watch, Owner owner) {
+    QueryResult(
+            Run run,
+            Supplier<Optional<Run>> rerun,
+            List<Column> columns,
+            UnaryOperator<Batch> effects,
+            CancellationToken watch,
+            Owner owner) {
+        this.effects = effects;
         this.run = run;
         this.rerun = rerun;
         this.columns = columns;
@@ -89,13 +98,16 @@ final class QueryResult implements Result {
                 suspended = false;
                 owner.resumed(watch);
             }
-            Optional<Batch> next = nextRows();
+            Optional<Batch> next = nextRows().map(effects);
+            // An effect that waits takes over the watch.
+            watch.onCancel(run.execution()::cancel);
             if (next.isEmpty()) {
                 complete = true;
                 close();
             }
             return next;
         } catch (RuntimeException e) {
+            watch.failed(e);
             close();
             owner.failed();
             throw CutlineException.of(e);
@@ -156,8 +168,13 @@ final class QueryResult implements Result {
 
     /** Runs the query to its end, for the lines of EXPLAIN ANALYZE. */
     List<String> analyze() {
-        while (nextRows().isPresent()) {
-            // The rows are not wanted.
+        try {
+            while (nextRows().isPresent()) {
+                // The rows are not wanted.
+            }
+        } catch (RuntimeException e) {
+            watch.failed(e);
+            throw e;
         }
         return run.execution().analysis();
     }

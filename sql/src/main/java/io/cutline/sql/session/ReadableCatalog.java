@@ -2,9 +2,12 @@ package io.cutline.sql.session;
 
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.sql.parse.Token;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,9 +30,25 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
         return whole.leased().thenApply(this::readable);
     }
 
+<<<<<<< HEAD
     @Override
     public boolean holdsLease() {
         return whole.holdsLease();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** The caller is told that a hidden index does not exist, but the audit log is told that it was denied. */
+    void auditHidden(List<Token> statement) {
+        ClusterState state = whole.state();
+        statement.stream()
+                .filter(Token::isWord)
+                .map(Token::text)
+                .distinct()
+                .flatMap(name -> state.named(name).stream())
+                .map(IndexInfo::name)
+                .filter(index -> !caller.may(Right.READ, index))
+                .findFirst()
+                .ifPresent(index -> caller.auditDenial(Right.READ, index));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private ClusterState readable(ClusterState state) {

@@ -31,6 +31,7 @@ enum Setting {
      */
     DYNAMIC_FILTER_MODE("cutline.dynamic_filter_mode", "auto", Syntax.oneOf("auto", "exact", "filter")),
     LAST_CUT("cutline.last_cut", "null", null),
+    PROCESS_ID("cutline.backend_pid", "0", null),
     VERSION("cutline.version", "PostgreSQL 15.0 (Cutline)", null),
     STATEMENT_TIMEOUT("statement_timeout", "5min", Syntax::duration),
     DEFAULT_ISOLATION("default_transaction_isolation", "read committed", Syntax::isolation),
@@ -40,13 +41,21 @@ enum Setting {
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", Syntax.supported("[123]", null)),
     SERVER_VERSION_NUM("server_version_num", "150000", null),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "255", null),
+    MAX_INDEX_KEYS("max_index_keys", "32", null),
+    JIT("jit", "off", Syntax::bool),
     LC_COLLATE("lc_collate", "C", null),
     LC_CTYPE("lc_ctype", "C", null),
 
     // From here on they are reported to the client whenever they change.
     APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
+<<<<<<< HEAD
     CLIENT_ENCODING(
             "client_encoding", "UTF8", Syntax.supported("[\\W_]*(utf[\\W_]?8|unicode|sql[\\W_]?ascii)[\\W_]*", "UTF8")),
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    CLIENT_ENCODING("client_encoding", "UTF8", Syntax.supported("utf-?8|unicode|sql_ascii", "UTF8")),
+=======
+    CLIENT_ENCODING("client_encoding", "UTF8", Syntax.supported("'?(utf-?8|unicode|sql_ascii)'?", "UTF8")),
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     DATE_STYLE("DateStyle", "ISO, MDY", Syntax.supported("(iso|mdy|us)(, *(iso|mdy|us))?", "ISO, MDY")),
     DEFAULT_READ_ONLY("default_transaction_read_only", "off", Syntax::bool),
     IN_HOT_STANDBY("in_hot_standby", "off", null),

@@ -2,7 +2,13 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+<<<<<<< HEAD
 import io.cutline.core.data.ObjectVector;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Limit;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.expr.value.Zones;
 import io.cutline.sql.CutReport;
@@ -17,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,22 +41,39 @@ final class Settings {
                     + "|client_min_messages|bytea_output|row_security|plan_cache_mode|synchronous_commit|xmloption"
                     + "|synchronize_seqscans|check_function_bodies|escape_string_warning|geqo.*|effective_cache_size");
 
+<<<<<<< HEAD
     /** The names that PostgreSQL 15 has. To use one is no mistake of the client's. */
     private static final Set<String> OF_POSTGRES =
             Set.of(Resource.text(Settings.class, "postgres-settings.txt").split("\\s+"));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** What a rollback returns to. */
+    record Saved(Map<String, String> session, Map<String, String> local) {}
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     /** Each by key, and each overriding the one before it. */
     private final Map<String, String> startup = new HashMap<>();
 
-    private Map<String, String> session = new HashMap<>();
+    private final Map<String, String> session = new HashMap<>();
     private final Map<String, String> local = new HashMap<>();
 
-    private Map<String, String> beforeTransaction = Map.of();
+    /** Random, so that a session is known by it on every node. */
+    private final int processId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
+
     private Map<String, String> reported;
     private Zone zone = Zone.UTC;
     private Optional<CutReport> lastCut = Optional.empty();
 
+    private final Caller caller;
+
     Settings(Map<String, String> sent) {
+        this(sent, Caller.UNRESTRICTED);
+    }
+
+    Settings(Map<String, String> sent, Caller caller) {
+        this.caller = caller;
+        caller.limit(Limit.Resource.STATEMENT_TIMEOUT)
+                .ifPresent(limit -> set(Setting.STATEMENT_TIMEOUT.key, Long.toString(limit.value()), false));
         setOptions(sent.getOrDefault("options", "").strip());
         sent.forEach((name, value) -> {
             switch (name.toLowerCase(Locale.ROOT)) {
@@ -75,13 +99,25 @@ final class Settings {
         }
     }
 
+    /** A session may ask for more time than its role allows, as tools do, but is shown what it will get. */
     String get(Setting setting) {
+        String asked = asked(setting);
+        return setting != Setting.STATEMENT_TIMEOUT
+                ? asked
+                : caller.limit(Limit.Resource.STATEMENT_TIMEOUT)
+                        .filter(limit -> asked.equals("0") || Syntax.millis(asked) > limit.value())
+                        .map(limit -> Syntax.duration(Long.toString(limit.value())))
+                        .orElse(asked);
+    }
+
+    private String asked(Setting setting) {
         String value = lookUp(setting.key);
         return value != null
                 ? value
                 : switch (setting) {
                     case TRANSACTION_ISOLATION -> get(Setting.DEFAULT_ISOLATION);
                     case TRANSACTION_READ_ONLY -> get(Setting.DEFAULT_READ_ONLY);
+                    case PROCESS_ID -> Integer.toString(processId);
                     case LAST_CUT -> lastCut.map(cut -> cut.toJson(true)).orElse(setting.initial);
                     default -> setting.initial;
                 };
@@ -158,10 +194,11 @@ final class Settings {
     }
 
     void begin() {
-        beforeTransaction = Map.copyOf(session);
+
         local.put(Setting.TRANSACTION_ISOLATION.key, get(Setting.DEFAULT_ISOLATION));
     }
 
+<<<<<<< HEAD
     void end(boolean committed) {
         session = committed ? session : new HashMap<>(beforeTransaction);
         beforeTransaction = Map.of();
@@ -169,6 +206,28 @@ final class Settings {
         // reported.
         local.remove(Setting.TRANSACTION_ISOLATION.key);
         reported = committed && local.isEmpty() ? reported : null;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+    void end(boolean committed) {
+        session = committed ? session : new HashMap<>(beforeTransaction);
+=======
+    int processId() {
+        return processId;
+    }
+
+    Saved save() {
+        return new Saved(Map.copyOf(session), Map.copyOf(local));
+    }
+
+    void restore(Saved saved) {
+        session.clear();
+        session.putAll(saved.session());
+        local.clear();
+        local.putAll(saved.local());
+        reported = null;
+    }
+
+    void end() {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         local.clear();
     }
 

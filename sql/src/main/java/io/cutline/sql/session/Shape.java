@@ -1,5 +1,6 @@
 package io.cutline.sql.session;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.typing.Typing;
@@ -88,6 +89,9 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
         List<Expr.Literal> values = new ArrayList<>(literals);
         for (int i = 0; i < values.size(); i++) {
             if (values.get(i).type() == Type.UNKNOWN) {
+                if (Typing.isReadLate(types.get(i), (String) values.get(i).value())) {
+                    throw ErrorCode.TOO_LARGE.error("a long array must stay a literal");
+                }
                 values.set(
                         i,
                         new Expr.Literal(

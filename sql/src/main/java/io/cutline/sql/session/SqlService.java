@@ -4,13 +4,16 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.core.access.Caller;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
+import io.cutline.sql.Accounts;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 
 /** SQL for one node. It holds no resource but idle threads, which end by themselves. */
@@ -25,6 +28,7 @@ public final class SqlService implements Sessions {
             Compiler compiler,
             RecentQueries recent,
             Activity activity,
+            ClusterActivity everywhere,
             Caller caller) {
         Host seenBy(Caller other) {
             Catalog readable = new ReadableCatalog(catalog, other);
@@ -34,16 +38,20 @@ public final class SqlService implements Sessions {
                     engine,
                     scheduler,
                     clock,
-                    compiler.over(readable, new NodeTables(cuts, activity, clock, other)),
+                    compiler.over(
+                            readable, new NodeTables(cuts, activity, clock, other, List.of(), List.of()), everywhere),
                     recent,
                     activity,
+                    everywhere,
                     other);
         }
     }
 
     private final Host host;
 
-    public SqlService(Catalog catalog, Cuts cuts, Engine engine, Scheduler scheduler, InstantSource clock) {
+    public SqlService(
+            Catalog catalog, Cuts cuts, Engine engine, Transport transport, Scheduler scheduler, InstantSource clock) {
+        Activity activity = new Activity(scheduler::nanoTime, clock);
         this.host = new Host(
                 catalog,
                 cuts,
@@ -52,17 +60,27 @@ public final class SqlService implements Sessions {
                 clock,
                 new Compiler(catalog, engine.pool().child(MemoryUse.PLANS), engine::newAccount),
                 new RecentQueries(clock, NodeSetting.KEEP_RECENT_QUERIES.time()),
-                new Activity(scheduler::nanoTime),
+                activity,
+                new ClusterActivity(transport, catalog, activity),
                 Caller.UNRESTRICTED);
     }
 
     @Override
     public Session open(Map<String, String> startup, Caller caller) {
-        return new SqlSession(host.seenBy(caller), new Settings(startup));
+        return with(Accounts.NONE).open(startup, caller);
+    }
+
+    /** Sessions in which admins can manage these users and roles. */
+    public Sessions with(Accounts accounts) {
+        return (startup, caller) -> new SqlSession(host.seenBy(caller), new Settings(startup, caller), accounts);
     }
 
     public Activity activity() {
         return host.activity();
+    }
+
+    public ClusterActivity everywhere() {
+        return host.everywhere();
     }
 
     public RecentQueries recentQueries() {
@@ -80,7 +98,8 @@ public final class SqlService implements Sessions {
                 host.clock(),
                 host.compiler(),
                 new RecentQueries(host.clock(), Duration.ZERO),
-                new Activity(host.scheduler()::nanoTime),
+                new Activity(host.scheduler()::nanoTime, host.clock()),
+                host.everywhere(),
                 host.caller());
         return new QueryReplay(unnoted, host.recent().samples(), limit).run();
     }

@@ -1,12 +1,19 @@
 package io.cutline.sql.session;
 
+import com.google.common.collect.ImmutableMap;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Audit;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Right;
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.sql.Accounts;
 import io.cutline.sql.CopyResult;
+import io.cutline.sql.CursorCommand;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
@@ -29,13 +36,15 @@ final class SqlSession implements Session {
 
     private final SqlService.Host host;
     private final Compiler compiler;
+    private final Accounts accounts;
     private final Settings settings;
     private final Transaction transaction;
     private final Queries queries;
     private final SessionMemory memory;
     private final Map<String, Prepared> named = new HashMap<>();
 
-    SqlSession(SqlService.Host host, Settings settings) {
+    SqlSession(SqlService.Host host, Settings settings, Accounts accounts) {
+        this.accounts = accounts;
         this.host = host;
         this.compiler = host.compiler();
         this.settings = settings;
@@ -121,6 +130,7 @@ final class SqlSession implements Session {
         transaction.requireNotFailed();
         long beganNanos = host.scheduler().nanoTime();
         try (CancellationToken watch = queries.watch()) {
+<<<<<<< HEAD
             PreparedQuery query = watch.compute(() -> plan(tokens, declared, described, watch));
             query.wasPrepared(beganNanos, host.scheduler().nanoTime());
             return query;
@@ -160,13 +170,30 @@ final class SqlSession implements Session {
                 statements.subList(0, statements.size() - 1).forEach(Parser::parse);
                 return Parser.parse(statements.getLast());
             });
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            return new PreparedQuery(compiler, tokens, declared, timeZone(), true, watch);
+=======
+            try {
+                return new PreparedQuery(compiler, tokens, declared, timeZone(), true, watch);
+            } catch (RuntimeException e) {
+                // It will never run, so this is where it goes on record.
+                list(tokens, watch);
+                failed(tokens, watch, e);
+                throw e;
+            }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
     private Prepared prepareOther(List<Token> tokens, List<Type> declared) {
         Statement statement = parse(List.of(tokens));
         if (statement instanceof Statement.Copy copy) {
-            return new PreparedCopy(prepareQuery(copy.query(), declared), copy.format());
+            return new PreparedDelivery(
+                    prepareQuery(copy.query(), declared), rows -> new CopyResult(rows, copy.format()), false);
+        } else if (statement
+                instanceof Statement.Declare(String name, List<Token> query, boolean held, boolean binary)) {
+            return new PreparedDelivery(
+                    prepareQuery(query, declared), rows -> new CursorCommand.Declare(name, rows, held, binary), !held);
         }
         List<Type> types = Lists.map(declared, type -> type == Type.UNKNOWN ? Type.TEXT : type);
         return new PreparedCommand((Statement.Command) statement, types);
@@ -174,8 +201,13 @@ final class SqlSession implements Session {
 
     @Override
     public Result execute(Prepared statement, List<Object> values) {
-        if (statement instanceof PreparedCopy copy) {
-            return new CopyResult(execute(copy.query(), values), copy.format());
+        if (statement instanceof PreparedDelivery other) {
+            return guarded(() -> {
+                if (other.needsTransaction()) {
+                    transaction.requireBlock("DECLARE CURSOR");
+                }
+                return other.delivery().apply(execute(other.query(), values));
+            });
         }
         return guarded(() -> statement instanceof PreparedQuery query
                 ? started(
@@ -188,19 +220,43 @@ final class SqlSession implements Session {
     private Result started(List<Token> tokens, Duration spent, Function<CancellationToken, Result> query) {
         transaction.requireNotFailed();
         memory.requireRoom();
+<<<<<<< HEAD
         CancellationToken watch = queries.watch(spent);
         host.activity().begin(host.caller(), tokens, watch);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        CancellationToken watch = queries.watch();
+        host.activity().begin(host.caller(), tokens, watch);
+=======
+        CancellationToken watch = queries.watch();
+        list(tokens, watch);
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         try {
-            watch.awaitAdmission(
-                    host.engine().admission().enter(Shape.hash(tokens), settings.duration(Setting.MAX_QUEUE_WAIT)));
+            watch.awaitAdmission(host.engine()
+                    .admission()
+                    .enter(Shape.hash(tokens), settings.duration(Setting.MAX_QUEUE_WAIT), host.caller()));
             return watch.forClient(() -> query.apply(watch));
         } catch (RuntimeException e) {
+            failed(tokens, watch, e);
             watch.close();
             throw e;
         }
     }
 
+    private void list(List<Token> tokens, CancellationToken watch) {
+        host.activity()
+                .begin(host.caller(), settings.processId(), settings.get(Setting.APPLICATION_NAME), tokens, watch);
+    }
+
+    private void failed(List<Token> tokens, CancellationToken watch, RuntimeException failure) {
+        watch.failed(failure);
+        if (CutlineException.of(failure).code() == ErrorCode.INDEX_NOT_FOUND
+                && host.catalog() instanceof ReadableCatalog readable) {
+            readable.auditHidden(tokens);
+        }
+    }
+
     private Result command(PreparedCommand prepared) {
+<<<<<<< HEAD
         Result result = obey(prepared);
         releaseOldSettings();
         return result;
@@ -212,6 +268,13 @@ final class SqlSession implements Session {
 
     private Result obey(PreparedCommand prepared) {
         if (!(prepared.command() instanceof Statement.End) && !prepared.isEmpty()) {
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        if (!(prepared.command() instanceof Statement.End) && !prepared.isEmpty()) {
+=======
+        boolean recovers =
+                prepared.command() instanceof Statement.End || prepared.command() instanceof Statement.RollbackTo;
+        if (!recovers && !prepared.isEmpty()) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             transaction.requireNotFailed();
         }
         return switch (prepared.command()) {
@@ -234,9 +297,45 @@ final class SqlSession implements Session {
                 yield assign(begin.tag(), begin.modes());
             }
             case Statement.End end -> TextResult.done(transaction.end(end.commit()) ? "COMMIT" : "ROLLBACK");
+            case Statement.Savepoint(String name) -> {
+                transaction.savepoint(name);
+                yield TextResult.done("SAVEPOINT");
+            }
+            case Statement.Release(String name) -> {
+                transaction.release(name);
+                yield TextResult.done("RELEASE");
+            }
+            case Statement.RollbackTo(String name) -> {
+                transaction.rollBackTo(name);
+                yield TextResult.done("ROLLBACK");
+            }
+            case Statement.Fetch(String cursor, long rows, boolean move) -> new CursorCommand.Fetch(cursor, rows, move);
+            case Statement.Close(String cursor) ->
+                new CursorCommand.Close(cursor, cursor == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");
+            case Statement.Unlisten _ -> TextResult.done("UNLISTEN");
             case Statement.Deallocate deallocate -> deallocate(deallocate.name());
             case Statement.Discard discard -> discard(discard.what());
+            case Statement.Access access -> changeAccess(access);
         };
+    }
+
+    /** It holds at once, and so could not be rolled back. */
+    private Result changeAccess(Statement.Access statement) {
+        Caller caller = host.caller();
+        caller.require(Right.ADMIN, Rights.EVERY_INDEX);
+        if (status() != Status.IDLE) {
+            throw ErrorCode.ACTIVE_TRANSACTION.error(statement.tag(), " cannot run inside a transaction block");
+        }
+        String sqlState = "00000";
+        try {
+            accounts.change(statement.changes().apply(accounts::hash));
+            return TextResult.done(statement.tag());
+        } catch (RuntimeException e) {
+            sqlState = CutlineException.of(e).code().sqlState();
+            throw e;
+        } finally {
+            caller.audit().log(Audit.Event.CHANGE, ImmutableMap.of("sql", statement.text(), "sqlstate", sqlState));
+        }
     }
 
     private Result assign(String tag, List<Statement.Assign> assignments) {
@@ -271,6 +370,7 @@ final class SqlSession implements Session {
             }
             deallocate(null);
             settings.resetAll();
+            return new CursorCommand.Close(null, "DISCARD ALL");
         }
         return TextResult.done("DISCARD " + what);
     }
@@ -336,6 +436,16 @@ final class SqlSession implements Session {
     @Override
     public Status status() {
         return transaction.status();
+    }
+
+    @Override
+    public Subtransaction subtransaction() {
+        return transaction.innermost();
+    }
+
+    @Override
+    public int processId() {
+        return settings.processId();
     }
 
     @Override

@@ -26,6 +26,10 @@ final class Transaction {
     private Instant began;
     private boolean hasQueried;
     private HeldCut held;
+
+    /** Null outside BEGIN. */
+    private Savepoints savepoints;
+
     private long newestCut;
     private long number;
 
@@ -55,6 +59,7 @@ final class Transaction {
             state = State.IMPLICIT;
             began = host.clock().instant();
             hasQueried = false;
+            savepoints = new Savepoints(settings);
             settings.begin();
         }
     }
@@ -74,9 +79,23 @@ final class Transaction {
 
     /** Returns whether it committed, which a failed one cannot. */
     boolean end(boolean commit) {
+<<<<<<< HEAD
         boolean committed = commit && state != State.FAILED;
         if (state != State.NONE) {
             settings.end(committed);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        boolean committed = commit && status != Session.Status.FAILED;
+        if (status != Session.Status.IDLE) {
+            settings.end(committed);
+=======
+        boolean committed = commit && status != Session.Status.FAILED;
+        if (status != Session.Status.IDLE) {
+            if (!committed) {
+                savepoints.rollBackAll();
+            }
+            savepoints = null;
+            settings.end();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         state = State.NONE;
         number++;
@@ -85,11 +104,51 @@ final class Transaction {
     }
 
     void fail() {
+<<<<<<< HEAD
         if (state == State.IMPLICIT) {
             end(false);
         } else if (state == State.EXPLICIT) {
             state = State.FAILED;
             dropCut();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        if (status == Session.Status.IN_TRANSACTION) {
+            status = Session.Status.FAILED;
+            dropCut();
+=======
+        if (status == Session.Status.IN_TRANSACTION) {
+            status = Session.Status.FAILED;
+            savepoints.fail();
+            // After a rollback to a savepoint, it must go on reading at the same cut.
+            if (savepoints.isEmpty()) {
+                dropCut();
+            }
+        }
+    }
+
+    Session.Subtransaction innermost() {
+        return savepoints == null ? () -> false : savepoints.innermost();
+    }
+
+    void savepoint(String name) {
+        requireBlock("SAVEPOINT");
+        savepoints.add(name);
+    }
+
+    void release(String name) {
+        requireBlock("RELEASE SAVEPOINT");
+        savepoints.release(name);
+    }
+
+    void rollBackTo(String name) {
+        requireBlock("ROLLBACK TO SAVEPOINT");
+        savepoints.rollBackTo(name);
+        status = Session.Status.IN_TRANSACTION;
+    }
+
+    void requireBlock(String statement) {
+        if (status == Session.Status.IDLE) {
+            throw ErrorCode.NO_TRANSACTION.error(statement, " can only be used in transaction blocks");
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
@@ -108,8 +167,11 @@ final class Transaction {
         }
         String isolation = settings.get(Setting.TRANSACTION_ISOLATION);
         settings.set(assign.name(), assign.value(), assign.local() || ofTransaction);
-        if (ofTransaction && hasQueried && !isolation.equals(settings.get(Setting.TRANSACTION_ISOLATION))) {
-            throw ErrorCode.ACTIVE_TRANSACTION.error("SET TRANSACTION ISOLATION LEVEL must be called before any query");
+        if (ofTransaction
+                && (hasQueried || !savepoints.isEmpty())
+                && !isolation.equals(settings.get(Setting.TRANSACTION_ISOLATION))) {
+            throw ErrorCode.ACTIVE_TRANSACTION.error(
+                    "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
         }
     }
 

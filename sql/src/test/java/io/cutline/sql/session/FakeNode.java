@@ -15,7 +15,9 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
@@ -42,7 +44,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** What a session stands on: a catalog, cuts and timers that the test moves, and an engine that runs nothing. */
-final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
+final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
     final List<Engine.Query> queries = new CopyOnWriteArrayList<>();
     final List<Wanted> wanted = new CopyOnWriteArrayList<>();
     /** Gets an element each time that a session begins to wait, for a cut or for rows. */
@@ -50,7 +52,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
 
     final MemoryPool pool = MemoryPool.withLimits(Map.of());
     final Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
-    final Admission admission = new Admission("node", 1, this, () -> QueueDelay.NONE, () -> false, ColdStart.over());
+    final Admission admission = new Admission("node", 1, this, () -> QueueDelay.NONE, ColdStart.over());
     long queryBytes = Long.MAX_VALUE;
     final AtomicInteger leases = new AtomicInteger();
     final AtomicInteger executions = new AtomicInteger();
@@ -103,7 +105,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     }
 
     SqlService service() {
-        return new SqlService(this, this, this, this, () -> now);
+        return new SqlService(this, this, this, this, this, () -> now);
     }
 
     void create(String name, String fields) {
@@ -277,6 +279,19 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
         whileBinding.run();
         return List.of(explanation);
     }
+
+    @Override
+    public String self() {
+        return "node";
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+        return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("nobody answers"));
+    }
+
+    @Override
+    public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {}
 
     @Override
     public long nanoTime() {

@@ -52,6 +52,27 @@ final class PlanText {
                         input.apply(limit.input()),
                         in -> "GroupLimit " + Lists.map(limit.groupBy(), in::get) + " by "
                                 + order(limit.keys(), limit.offset(), limit.limit(), in));
+            case Plan.Expand expand -> {
+                List<String> in = input.apply(expand.input());
+                List<String> calls = exprs(expand.calls(), in);
+                yield new Line("Expand " + calls, Lists.concat(in, Lists.concat(calls, List.of("ordinality"))));
+            }
+            case Plan.Window window -> {
+                List<String> in = input.apply(window.input());
+                List<String> calls =
+                        Lists.map(window.calls(), call -> call.kind().name());
+                yield new Line(
+                        "Window " + calls + " by " + Lists.map(window.partition(), in::get)
+                                + window.cutoff()
+                                        .map(cutoff -> condition(" up to ", cutoff.most(), in))
+                                        .orElse(""),
+                        Lists.concat(in, calls));
+            }
+            case Plan.Recursive recursive -> {
+                print(recursive.seed(), indent + "  ");
+                yield new Line("Recursive", input.apply(recursive.step()));
+            }
+            case Plan.WorkTable rows -> new Line("WorkTable", Lists.map(rows.types(), Type::sqlName));
             case Plan.With with -> {
                 with.subqueries().forEach(each -> print(each, indent + "  "));
                 with.shared().forEach(each -> sharedColumns.add(input.apply(each)));

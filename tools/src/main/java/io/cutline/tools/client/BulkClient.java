@@ -7,9 +7,13 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** Sends bulks to the nodes in turn, each once, and sorts out what became of each write. Thread-safe. */
 public final class BulkClient {
+    private static final Pattern NO_ERRORS = Pattern.compile("\\{(\"took\":\\d+,)?\"errors\":false");
+
     private final Router router;
     private final Duration timeout;
     private final AtomicInteger turn = new AtomicInteger();
@@ -37,13 +41,30 @@ public final class BulkClient {
 
     /** @param writes how many actions the NDJSON holds */
     public Reply send(String body, int writes) {
+        return send(body, writes, response -> outcomes(response, writes));
+    }
+
+    /** As {@link #send}, but gives no outcomes if none failed. Reading them costs about as much as making the bulk. */
+    public List<Outcome> outcomesIfAnyFailed(String body, int writes) {
+        return send(
+                        body,
+                        writes,
+                        response -> response.ok()
+                                        && NO_ERRORS.matcher(response.body()).lookingAt()
+                                ? List.of()
+                                : outcomes(response, writes))
+                .outcomes();
+    }
+
+    private Reply send(String body, int writes, Function<RestClient.Response, List<Outcome>> reader) {
         int client = turn.getAndIncrement() & Integer.MAX_VALUE;
         for (int attempt = 1; ; attempt++) {
             int node = router.choose(client);
             try {
                 return new Reply(
                         node,
-                        outcomes(router.node(node).rest().withTimeout(timeout).bulk(body), writes));
+                        reader.apply(
+                                router.node(node).rest().withTimeout(timeout).bulk(body)));
             } catch (UncheckedIOException e) {
                 router.suspect(node);
                 // Only a bulk that never left may go to another node.

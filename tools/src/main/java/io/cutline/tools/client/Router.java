@@ -12,7 +12,11 @@ import java.util.stream.IntStream;
 
 /** Watches which nodes answer, as a load balancer would, and sends clients to those. Thread-safe. */
 public final class Router implements AutoCloseable {
-    private static final Duration PROBE_GAP = Duration.ofMillis(250);
+    private static final long LEAST_PROBE_GAP_MILLIS = 250;
+
+    /** Between probes of any node, so that a large cluster gets no more of them than a small one. */
+    private static final long MILLIS_PER_PROBE = 25;
+
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
     private final List<Node> nodes;
@@ -21,11 +25,12 @@ public final class Router implements AutoCloseable {
 
     public Router(List<Node> nodes) {
         this.nodes = List.copyOf(nodes);
+        long gapMillis = Math.max(LEAST_PROBE_GAP_MILLIS, MILLIS_PER_PROBE * nodes.size());
         probes = Executors.newScheduledThreadPool(
                 nodes.size(), Thread.ofVirtual().factory());
         IntStream.range(0, nodes.size())
                 .forEach(node -> probes.scheduleWithFixedDelay(
-                        () -> probe(node), 0, PROBE_GAP.toMillis(), TimeUnit.MILLISECONDS));
+                        () -> probe(node), node * MILLIS_PER_PROBE, gapMillis, TimeUnit.MILLISECONDS));
     }
 
     public List<Node> nodes() {

@@ -71,7 +71,8 @@ public final class BackupCommand implements Callable<Integer> {
         Map<String, String> fields = new LinkedHashMap<>();
         columns.forEach(column -> fields.put(column, before.types().get(column)));
         ObjectNode settings = before.settings().deepCopy();
-        return new Manifest.Index(name, settings.without(List.of("uuid", "current_groups")), fields, widths, contents);
+        return new Manifest.Index(
+                name, settings.without(List.of("uuid", "current_groups")), fields, before.mappings(), widths, contents);
     }
 
     private RemoteIndex.Description describe(String name) {

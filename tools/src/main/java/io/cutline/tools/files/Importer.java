@@ -21,8 +21,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Sends rows to an index, several bulks at a time. Each row has a fixed id and is sent as a {@code create}, so a row whose
- * fate is unknown can be sent again: whichever copy comes second is refused, however late it is.
+ * Sends rows to an index, several bulks at a time. Each row has a fixed id and is sent as a {@code create} or with its version, so a row
+ * whose fate is unknown can be sent again: whichever copy comes second is refused, however late it is.
  */
 final class Importer {
     private static final int SENDERS = 4;
@@ -41,7 +41,7 @@ final class Importer {
     private final Router router;
     private final BulkClient bulks;
     private final String index;
-    private final boolean idsMayClash;
+    private final OnClash onClash;
     private final Consumer<Row.Rejected> onRejection;
     private final AtomicLong saved = new AtomicLong();
     private final AtomicLong present = new AtomicLong();
@@ -51,12 +51,19 @@ final class Importer {
     /** @param present rows that were in the index before they were first sent */
     record Tally(long saved, long present, long rejected) {}
 
-    /** @param idsMayClash whether a document that has a row's id may be anything but that row */
-    Importer(Router router, String index, boolean idsMayClash, Consumer<Row.Rejected> onRejection) {
+    /** What to do when a document has a row's id already. */
+    enum OnClash {
+        SKIP,
+        REJECT_IF_DIFFERENT,
+        /** Only for rows that have versions. */
+        REPLACE_OLDER
+    }
+
+    Importer(Router router, String index, OnClash onClash, Consumer<Row.Rejected> onRejection) {
         this.router = router;
         this.bulks = new BulkClient(router, TIMEOUT);
         this.index = index;
-        this.idsMayClash = idsMayClash;
+        this.onClash = onClash;
         this.onRejection = onRejection;
     }
 
@@ -73,6 +80,24 @@ final class Importer {
                 throw e;
             }
         }));
+        return new Tally(saved.get(), present.get(), rejected.get());
+    }
+
+    /** Sends rows that are at hand, on the caller's thread. */
+    Tally send(List<Row.Document> documents) {
+        var each = documents.iterator();
+        Rows rows = new Rows() {
+            @Override
+            public Optional<Row> next() {
+                return each.hasNext() ? Optional.of(each.next()) : Optional.empty();
+            }
+
+            @Override
+            public void close() {}
+        };
+        for (var bulk = nextBulk(rows); !bulk.isEmpty(); bulk = nextBulk(rows)) {
+            save(bulk);
+        }
         return new Tally(saved.get(), present.get(), rejected.get());
     }
 
@@ -141,13 +166,14 @@ final class Importer {
                 } else if (!ROW_AT_FAULT.contains(status)) {
                     throw stopped(row, reason);
                 }
-                reject(row.line(), reason);
+                reject(row.line(), row.version().isPresent() ? row.id() + ": " + reason : reason);
             }
         }
         return true;
     }
 
     private boolean settleConflict(Row.Document row, int node, boolean sentBefore) {
+<<<<<<< HEAD
         if (idsMayClash) {
             Optional<JsonNode> found = new RemoteIndex(router.node(node).rest(), index).source(row.id());
             if (found.isEmpty()) {
@@ -156,6 +182,20 @@ final class Importer {
             if (!found.get().equals(Json.parseExactly(row.source()))) {
                 reject(row.line(), "another document has the id " + row.id());
                 return true;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        try {
+            if (idsMayClash && !new RemoteIndex(router.node(node).rest(), index).holds(row)) {
+                reject(row.line(), "another document has the id " + row.id());
+            } else {
+                (sentBefore ? saved : present).incrementAndGet();
+=======
+        try {
+            if (onClash == OnClash.REJECT_IF_DIFFERENT
+                    && !new RemoteIndex(router.node(node).rest(), index).holds(row)) {
+                reject(row.line(), "another document has the id " + row.id());
+            } else {
+                (sentBefore ? saved : present).incrementAndGet();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
         }
         (sentBefore ? saved : present).incrementAndGet();
@@ -168,14 +208,20 @@ final class Importer {
     }
 
     private IllegalStateException stopped(Row.Document row, String reason) {
-        return new IllegalStateException("loading %s stopped at line %d: %s".formatted(index, row.line(), reason));
+        String place = row.version().isPresent() ? "document " + row.id() : "line " + row.line();
+        return new IllegalStateException("loading %s stopped at %s: %s".formatted(index, place, reason));
     }
 
     private String body(List<Row.Document> rows) {
-        String action = "{\"create\":{\"_index\":" + Json.write(index) + ",\"_id\":";
+        String verb = onClash == OnClash.REPLACE_OLDER ? "index" : "create";
+        String action = "{\"" + verb + "\":{\"_index\":" + Json.write(index) + ",\"_id\":";
         StringBuilder body = new StringBuilder();
         for (Row.Document row : rows) {
-            body.append(action).append(Json.write(row.id())).append("}}\n");
+            body.append(action).append(Json.write(row.id()));
+            row.version()
+                    .ifPresent(version -> body.append(",\"version_type\":\"external\",\"version\":")
+                            .append(version));
+            body.append("}}\n");
             body.append(row.source()).append('\n');
         }
         return body.toString();

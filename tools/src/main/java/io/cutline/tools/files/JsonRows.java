@@ -32,7 +32,14 @@ final class JsonRows implements Rows {
 
     private Row parse(String text) {
         try {
-            String source = TextFile.decode(text);
+            return row(line, TextFile.decode(text), ids);
+        } catch (IllegalArgumentException e) {
+            return new Row.Rejected(line, e.getMessage());
+        }
+    }
+
+    static Row row(long line, String source, Ids ids) {
+        try {
             JsonNode json = Json.MAPPER.readTree(source);
             return json.isObject()
                     ? new Row.Document(line, ids.of(line, () -> json), source)

@@ -14,8 +14,14 @@ record Manifest(int format, String taken, JsonNode cut, List<Index> indices) {
 
     /**
      * @param fields types by name, in the order of the columns
+     * @param mappings as the index gave them. Null in a backup from before fields had options
      * @param widths those for which it has a file of documents, rising
      */
     record Index(
-            String name, JsonNode settings, Map<String, String> fields, List<Integer> widths, Fingerprint contents) {}
+            String name,
+            JsonNode settings,
+            Map<String, String> fields,
+            JsonNode mappings,
+            List<Integer> widths,
+            Fingerprint contents) {}
 }

@@ -2,6 +2,7 @@ package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ final class Proposal {
     private static final Set<String> STRINGS = Set.of("date", "keyword", "text");
 
     private final boolean fromCells;
+    private final Map<String, String> declared = new HashMap<>();
     private final Map<String, Set<String>> seen = new LinkedHashMap<>();
 
     /** @param fromCells whether every value was text in the file, and so may be a string if nothing else fits */
@@ -49,10 +51,16 @@ final class Proposal {
         }
     }
 
+    /** Takes a file's word for these fields' types. Call it before {@link #show}. */
+    void declare(Map<String, String> types) {
+        declared.putAll(types);
+        types.keySet().forEach(name -> seen.put(name, new HashSet<>()));
+    }
+
     /** Types by dotted name, in the order first seen. */
     Map<String, String> types() {
         Map<String, String> types = new LinkedHashMap<>();
-        seen.forEach((name, kinds) -> types.put(name, canBeField(name) ? widest(kinds) : UNMAPPED));
+        seen.forEach((name, kinds) -> types.put(name, canBeField(name) ? typeOfField(name, kinds) : UNMAPPED));
         types.values().removeIf(UNMAPPED::equals);
         return types;
     }
@@ -69,6 +77,11 @@ final class Proposal {
         return !alsoAnObject
                 && !name.startsWith("_")
                 && Arrays.stream(name.split("\\.", -1)).noneMatch(String::isBlank);
+    }
+
+    private String typeOfField(String name, Set<String> kinds) {
+        String type = declared.getOrDefault(name, widest(kinds));
+        return type.equals("keyword") && kinds.contains("text") ? "text" : type;
     }
 
     private String widest(Set<String> kinds) {

@@ -12,28 +12,42 @@ import java.util.Optional;
 
 /** One index of a running cluster, which need not exist yet. */
 record RemoteIndex(RestClient rest, String name) {
+    private static final int BAD_REQUEST = 400;
     private static final int NOT_FOUND = 404;
 
-    /** @param types by dotted name */
-    record Description(JsonNode settings, Map<String, String> types) {}
+    /** @param types by dotted name, with the sub-fields */
+    record Description(JsonNode settings, JsonNode mappings, Map<String, String> types) {}
 
     Optional<Description> describe() {
         RestClient.Response response = rest.get(path());
         if (response.status() == NOT_FOUND) {
             return Optional.empty();
         }
-        JsonNode index = response.require().required(name);
+        JsonNode index = response.require().elements().next();
         Map<String, String> types = new LinkedHashMap<>();
-        flatten("", index.path("mappings"), types);
-        return Optional.of(new Description(index.at("/settings/index"), types));
+        fieldsOf(index.path("mappings")).forEach((field, definition) -> {
+            types.put(field, definition.path("type").asText());
+            definition
+                    .path("fields")
+                    .forEachEntry((sub, own) ->
+                            types.put(field + "." + sub, own.path("type").asText()));
+        });
+        return Optional.of(new Description(index.at("/settings/index"), index.path("mappings"), types));
     }
 
-    private static void flatten(String prefix, JsonNode object, Map<String, String> types) {
+    /** The definitions of a mapping's fields, by dotted name. A sub-field is inside its parent's. */
+    static Map<String, ObjectNode> fieldsOf(JsonNode mappings) {
+        Map<String, ObjectNode> fields = new LinkedHashMap<>();
+        flatten("", mappings, fields);
+        return fields;
+    }
+
+    private static void flatten(String prefix, JsonNode object, Map<String, ObjectNode> fields) {
         for (var field : object.path("properties").properties()) {
             if (field.getValue().has("type")) {
-                types.put(prefix + field.getKey(), field.getValue().get("type").asText());
+                fields.put(prefix + field.getKey(), (ObjectNode) field.getValue());
             }
-            flatten(prefix + field.getKey() + ".", field.getValue(), types);
+            flatten(prefix + field.getKey() + ".", field.getValue(), fields);
         }
     }
 
@@ -55,8 +69,22 @@ record RemoteIndex(RestClient rest, String name) {
         rest.put(path(), definition.toString()).require();
     }
 
-    void addFields(Map<String, String> types) {
-        rest.put(path() + "/_mapping", mapping(types).toString()).require();
+    /** Whether an index of this name could be created with that mapping. */
+    boolean wouldTake(JsonNode mappings) {
+        RestClient.Response response = rest.put(path() + "?dry_run=true", Json.write(Map.of("mappings", mappings)));
+        if (response.status() == BAD_REQUEST) {
+            return false;
+        }
+        response.require();
+        return true;
+    }
+
+    void putSettings(Map<String, String> settings) {
+        rest.put(path() + "/_settings", Json.write(settings)).require();
+    }
+
+    void putMapping(JsonNode mappings) {
+        rest.put(path() + "/_mapping", mappings.toString()).require();
     }
 
     /** The source of the document with that id, with every digit. Empty if the node does not give one just now. */
@@ -75,7 +103,7 @@ record RemoteIndex(RestClient rest, String name) {
         return "/" + escape(name);
     }
 
-    private static String escape(String segment) {
+    static String escape(String segment) {
         return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
     }
 }

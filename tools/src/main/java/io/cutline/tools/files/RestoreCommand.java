@@ -1,12 +1,13 @@
 package io.cutline.tools.files;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.tools.client.Json;
 import io.cutline.tools.client.Router;
 import io.cutline.tools.util.ProgressBar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -88,7 +89,7 @@ public final class RestoreCommand implements Callable<Integer> {
         for (int width : index.widths()) {
             map(index, width);
             long before = done;
-            var importer = new Importer(router, index.name(), false, bad -> {
+            var importer = new Importer(router, index.name(), Importer.OnClash.SKIP, bad -> {
                 throw new IllegalStateException("a document of " + index.name() + " was refused: " + bad.reason());
             });
             try (Rows rows = folder.documents(index.name(), width, sent::add)) {
@@ -96,12 +97,33 @@ public final class RestoreCommand implements Callable<Integer> {
             }
         }
         map(index, index.fields().size());
+        if (index.mappings() != null) {
+            // Only now, since a document may be older than the rule for unmapped fields.
+            remote(index).putMapping(index.mappings());
+        }
     }
 
     private void map(Manifest.Index index, int width) {
-        Map<String, String> fields = new LinkedHashMap<>();
-        index.fields().entrySet().stream().limit(width).forEach(field -> fields.put(field.getKey(), field.getValue()));
-        remote(index).addFields(fields);
+        Map<String, ObjectNode> definitions =
+                index.mappings() == null ? Map.of() : RemoteIndex.fieldsOf(index.mappings());
+        ObjectNode mappings = Json.MAPPER.createObjectNode();
+        ObjectNode properties = mappings.putObject("properties");
+        index.fields().entrySet().stream().limit(width).forEach(field -> {
+            String name = field.getKey();
+            if (index.mappings() == null) {
+                properties.putObject(name).put("type", field.getValue()).put("coerce", false);
+            } else if (definitions.containsKey(name)) {
+                properties.set(name, definitions.get(name).deepCopy().without("fields"));
+            } else {
+                String parent = name.substring(0, name.lastIndexOf('.'));
+                String sub = name.substring(parent.length() + 1);
+                properties
+                        .withObjectProperty(parent)
+                        .withObjectProperty("fields")
+                        .set(sub, definitions.get(parent).path("fields").get(sub));
+            }
+        });
+        remote(index).putMapping(mappings);
     }
 
     /** The documents of one index that have been read from the backup. */

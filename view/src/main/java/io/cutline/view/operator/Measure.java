@@ -49,9 +49,12 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, RetractableA
         return measures;
     }
 
-    /** A measure has one value, and the count of distinct rows needs several. */
+    /** A measure has one value, and the count of distinct rows needs several. A seed has no order, and no real is summed exactly. */
     static boolean supports(Plan.Aggregate aggregate) {
-        return aggregate.calls().stream().allMatch(call -> call.args().size() <= 1);
+        return aggregate.calls().stream()
+                .allMatch(call -> call.args().size() <= 1
+                        && call.kind() != AggregateCall.Kind.ARRAY_AGG
+                        && !(isSum(call) && call.type() == Type.REAL));
     }
 
     /** Whether its rows cannot depend on the order of its input. */
@@ -65,7 +68,14 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, RetractableA
                         call.type() != Type.DOUBLE
                                 && !(call.distinct()
                                         && valueOf(call, types).type().hasSpellings());
+<<<<<<< HEAD
                     case ANY_VALUE -> false;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+                                        && hasSpellings(valueOf(call, types).type()));
+                    case ANY_VALUE -> false;
+=======
+                    default -> false;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 });
     }
 
@@ -93,7 +103,7 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, RetractableA
             case MAX, BOOL_OR -> extreme(call, value, true);
             case COUNT -> call.distinct() ? opaque(call, value) : count(value);
             case SUM, AVG -> call.distinct() || value.type() == Type.INTERVAL ? opaque(call, value) : sum(call, value);
-            case ANY_VALUE -> opaque(call, value);
+            default -> opaque(call, value);
         };
     }
 

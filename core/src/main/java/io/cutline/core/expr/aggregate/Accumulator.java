@@ -29,6 +29,22 @@ public interface Accumulator {
             case MIN, MAX, BOOL_AND, BOOL_OR ->
                 type.storage() == Type.Storage.LONG ? new LongExtreme(call) : new BoxedExtreme(call);
             case ANY_VALUE -> new AnyValue(call);
+            case ARRAY_AGG ->
+                new ArrayAgg(
+                        call,
+                        call.args().stream()
+                                .map(column -> inputTypes.get(column).scalar())
+                                .toList());
+            case VAR_POP,
+                    VAR_SAMP,
+                    STDDEV_POP,
+                    STDDEV_SAMP,
+                    COVAR_POP,
+                    COVAR_SAMP,
+                    CORR,
+                    REGR_SLOPE,
+                    REGR_INTERCEPT,
+                    REGR_R2 -> call.type() == Type.NUMERIC ? new ExactVariance(call) : new Moments(call);
         };
         return call.merges() ? new Merging(plain, call.args()) : plain;
     }
@@ -46,6 +62,11 @@ public interface Accumulator {
 
     /** One row a group. A group that was given no row has the aggregate of none. */
     Vector result(int groupCount);
+
+    /** The same, but if that takes long it runs the checkpoint now and then. */
+    default Vector result(int groupCount, Runnable checkpoint) {
+        return result(groupCount);
+    }
 
     long sizeInBytes();
 }

@@ -11,6 +11,11 @@ final class Count extends CountingAccumulator {
     }
 
     @Override
+    public long sizeInBytes() {
+        return (long) Long.BYTES * counts.length;
+    }
+
+    @Override
     void grow(int capacity) {}
 
     @Override

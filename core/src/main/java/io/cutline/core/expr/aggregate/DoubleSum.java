@@ -24,6 +24,11 @@ final class DoubleSum extends CountingAccumulator {
     }
 
     @Override
+    public long sizeInBytes() {
+        return 2L * Long.BYTES * counts.length;
+    }
+
+    @Override
     void addValues(Vector values, int[] groups) {
         double[] added = ((DoubleVector) values).values();
         for (int row = 0; row < added.length; row++) {

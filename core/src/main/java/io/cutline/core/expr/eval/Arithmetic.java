@@ -59,12 +59,33 @@ record Arithmetic(Op op, Node left, Node right) implements Node {
         double[] a = ((DoubleVector) sides.left()).values();
         double[] b = ((DoubleVector) sides.right()).values();
         double[] result = new double[a.length];
+        if (sides.nulls() == null && op != Op.DIVIDE && computePlainly(a, b, sides.step(), result)) {
+            return new DoubleVector(result, null);
+        }
         for (int row = 0; row < result.length; row++) {
             if (!sides.isNull(row)) {
                 result[row] = apply(a[row], b[row * sides.step()]);
             }
         }
         return new DoubleVector(result, sides.nulls());
+    }
+
+    /** With no test in the loop. False if some result may be an error, and so each must be checked. */
+    private boolean computePlainly(double[] a, double[] b, int step, double[] result) {
+        double sign = op == Op.SUBTRACT ? -1 : 1;
+        for (int row = 0; op == Op.MULTIPLY && row < result.length; row++) {
+            result[row] = a[row] * b[row * step];
+        }
+        for (int row = 0; op != Op.MULTIPLY && row < result.length; row++) {
+            result[row] = a[row] + sign * b[row * step];
+        }
+        for (int row = 0; row < result.length; row++) {
+            double size = Math.abs(result[row]);
+            if (size > Double.MAX_VALUE || (size == 0 && op == Op.MULTIPLY && a[row] != 0 && b[row * step] != 0)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private double apply(double a, double b) {

@@ -16,21 +16,46 @@ final class Compiler {
     private Compiler() {}
 
     static List<Node> compile(List<Expr> exprs) {
+        return compile(exprs, true);
+    }
+
+    private static List<Node> compile(List<Expr> exprs, boolean byCode) {
         List<Node> nodes = new ArrayList<>(exprs.size());
         for (Expr expr : exprs) {
-            nodes.add(compile(expr));
+            nodes.add(compile(expr, byCode));
         }
         return nodes;
     }
 
     static Node compile(Expr expr) {
+<<<<<<< HEAD
         Effort.step();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+        return compile(expr, true);
+    }
+
+    /** @param byCode false within a condition that is already evaluated {@link ByCode} */
+    private static Node compile(Expr expr, boolean byCode) {
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return switch (expr) {
             case Expr.Ref ref -> rows -> rows.column(ref.index());
             case Expr.Literal literal -> new Constant(literal.single());
             case Expr.Param _, Expr.Subresult _ -> throw new IllegalArgumentException("unbound " + expr);
-            case Expr.Call call -> dropsObjects(call) ? releasing(compileCall(call)) : compileCall(call);
+            case Expr.Call call
+            when byCode && testsOneText(call) ->
+                new ByCode(Exprs.columns(call).nextSetBit(0), compile(Exprs.remap(call, _ -> 0), false));
+            case Expr.Call call ->
+                dropsObjects(call) ? releasing(compileCall(call, byCode)) : compileCall(call, byCode);
         };
+    }
+
+    private static boolean testsOneText(Expr.Call call) {
+        return call.type() == Type.BOOLEAN
+                && call.op() != Op.IS_NULL
+                && call.op() != Op.IS_NOT_NULL
+                && !Exprs.anyMatch(call, node -> node instanceof Expr.Ref ref && ref.type() != Type.TEXT)
+                && Exprs.columns(call).cardinality() == 1;
     }
 
     /** Whether it computes text or numerics only to give a number or a truth value. */
@@ -49,8 +74,8 @@ final class Compiler {
         };
     }
 
-    private static Node compileCall(Expr.Call call) {
-        List<Node> args = compile(call.args());
+    private static Node compileCall(Expr.Call call, boolean byCode) {
+        List<Node> args = compile(call.args(), byCode);
         return switch (call.op()) {
             case AND, OR -> new Connective(call.op() == Op.OR, args);
             case NOT -> new Comparison(Op.EQ, args.getFirst(), compile(Expr.FALSE));
@@ -62,6 +87,8 @@ final class Compiler {
             case COALESCE -> Choice.coalesce(call.type(), args);
             case FAILS -> new Trial(args.getFirst());
             case CAST -> cast(call, args);
+            case DATE_TRUNC, EXTRACT -> ByPeriod.orRowByRow(call, args);
+            case WIDTH_BUCKET -> SortedBuckets.of(call, args).orElseGet(() -> RowFunction.of(call, args));
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
                 Arithmetic.handles(call)
                         ? new Arithmetic(call.op(), args.get(0), args.get(1))
@@ -86,7 +113,7 @@ final class Compiler {
         if (from.isInteger() && call.type() == Type.DOUBLE) {
             return rows -> toDoubles((LongVector) args.getFirst().evaluate(rows));
         }
-        return RowFunction.of(call, args);
+        return ByPeriod.orRowByRow(call, args);
     }
 
     private static Vector relabel(LongVector longs, Type type) {

@@ -90,7 +90,8 @@ public final class Folding {
             long before = call.args().stream()
                     .mapToLong(arg -> ObjectVector.widthOf(((Expr.Literal) arg).value()))
                     .sum();
-            return isWorthKeeping(folded, before) ? folded : call;
+            // The items of a list take no more in an array than they did as literals.
+            return call.op() == Op.ARRAY || isWorthKeeping(folded, before) ? folded : call;
         } catch (CutlineException _) {
             Effort.check();
             return call;

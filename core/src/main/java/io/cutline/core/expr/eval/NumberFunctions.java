@@ -1,13 +1,17 @@
 package io.cutline.core.expr.eval;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
+import io.cutline.core.expr.value.Buckets;
 import io.cutline.core.expr.value.Doubles;
+import io.cutline.core.expr.value.NumberTemplate;
 import io.cutline.core.expr.value.NumericPowers;
 import io.cutline.core.expr.value.Numerics;
+import io.cutline.core.expr.value.Reals;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Optional;
@@ -23,6 +27,8 @@ final class NumberFunctions {
                 switch (call.type()) {
                     case NUMERIC -> onNumerics(call.op());
                     case DOUBLE -> onDoubles(call.op());
+                    case REAL -> onReals(call.op());
+                    case TEXT -> call.op() == Op.TO_CHAR ? NumberFunctions::toChar : null;
                     default -> onIntegers(call.op(), call.type());
                 });
     }
@@ -31,8 +37,22 @@ final class NumberFunctions {
         return switch (op) {
             case NEGATE -> a -> negate(a.whole(0), type);
             case ABS -> a -> a.whole(0) < 0 ? negate(a.whole(0), type) : a.whole(0);
+            case WIDTH_BUCKET ->
+                a -> {
+                    a.spend(ObjectVector.widthOf(a.get(1)));
+                    return a.count() == 2
+                            ? Buckets.among(a.get(0), a.array(1))
+                            : Buckets.among(a.get(0), a.get(1), a.get(2), a.whole(3));
+                };
             case BIT_AND -> a -> a.whole(0) & a.whole(1);
             case BIT_OR -> a -> a.whole(0) | a.whole(1);
+            case SHIFT_LEFT ->
+                a -> switch (type) {
+                    case SMALLINT -> (long) (short) ((int) a.whole(0) << (int) a.whole(1));
+                    case INTEGER -> (long) ((int) a.whole(0) << (int) a.whole(1));
+                    default -> a.whole(0) << a.whole(1);
+                };
+            case SHIFT_RIGHT -> a -> a.whole(0) >> (type == Type.BIGINT ? a.whole(1) : a.whole(1) & 31);
             default -> null;
         };
     }
@@ -73,6 +93,28 @@ final class NumberFunctions {
 
     private static Body rounding(RoundingMode mode) {
         return a -> Numerics.round(a.numeric(0), a.count() == 1 ? 0 : a.whole(1), mode);
+    }
+
+    private static String toChar(Args a) {
+        NumberTemplate template = a.prepared(a.text(1), NumberTemplate.class, NumberTemplate::new);
+        return switch (a.get(0)) {
+            case Double number -> template.print(number, 15);
+            case Float number -> template.print(number, 6);
+            case Long number -> template.print(BigDecimal.valueOf(number));
+            default -> template.print(a.numeric(0));
+        };
+    }
+
+    private static Body onReals(Op op) {
+        return switch (op) {
+            case NEGATE -> a -> -(Float) a.get(0);
+            case ABS -> a -> Math.abs((Float) a.get(0));
+            case ADD -> a -> Reals.narrow(Doubles.add((Float) a.get(0), (Float) a.get(1)));
+            case SUBTRACT -> a -> Reals.narrow(Doubles.add((Float) a.get(0), -(Float) a.get(1)));
+            case MULTIPLY -> a -> Reals.narrow(Doubles.multiply((Float) a.get(0), (Float) a.get(1)));
+            case DIVIDE -> a -> Reals.narrow(Doubles.divide((Float) a.get(0), (Float) a.get(1)));
+            default -> null;
+        };
     }
 
     private static Body onDoubles(Op op) {

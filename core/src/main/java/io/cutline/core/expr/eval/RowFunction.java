@@ -3,6 +3,7 @@ package io.cutline.core.expr.eval;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
@@ -60,6 +61,9 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
             case LEAST -> a -> extreme(a, -1);
             default ->
                 TextFunctions.find(call)
+                        .or(() -> ArrayFunctions.find(call))
+                        .or(() -> JsonFunctions.find(call))
+                        .or(() -> RegexFunctions.find(call))
                         .or(() -> TimeFunctions.find(call))
                         .or(() -> NumberFunctions.find(call))
                         .orElseThrow(() -> new IllegalArgumentException("cannot evaluate " + call));
@@ -100,7 +104,7 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
         Arrays.setAll(columns, i -> args.get(i).evaluate(rows));
         long argumentBytes = scratch.heldBytes() - heldBefore;
         boolean makesObjects = type.storage() == Type.Storage.OBJECT;
-        Args current = new Args(new Object[columns.length]);
+        Args current = new Args(new Object[columns.length], scratch);
         VectorBuilder result = new VectorBuilder(type, rows.count());
         long madeBytes = 0;
         long roomBytes = 0;
@@ -119,12 +123,14 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
                 result.addNull();
                 continue;
             }
-            long neededBytes =
-                    madeBytes + WORKING_BYTES_PER_CHAR * (growth == null ? chars : chars + addedChars(current));
+            chars += growth == null ? 0 : addedChars(current);
+            long neededBytes = madeBytes + WORKING_BYTES_PER_CHAR * chars;
             if (neededBytes >= roomBytes) {
                 roomBytes = neededBytes + ROOM_AHEAD_BYTES;
                 scratch.makeRoom(roomBytes);
             }
+            scratch.spend(chars);
+            current.start(neededBytes);
             Object value = body.apply(current);
             if (makesObjects) {
                 madeBytes += BYTES_PER_OBJECT + ObjectVector.widthOf(value);
@@ -143,7 +149,10 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
         return added;
     }
 
+    /** Of a number, roughly its digits. An array is copied by few functions, which count that as growth. */
     private static int length(Object value) {
-        return value instanceof String text ? text.length() : 0;
+        return value instanceof String text
+                ? text.length()
+                : value instanceof SqlArray ? 0 : (int) ObjectVector.widthOf(value);
     }
 }

@@ -10,6 +10,11 @@ import java.util.List;
 /** The rows of a batch that are being evaluated: the first {@code count} of {@code picked}, or all when that is null. */
 record Rows(Batch batch, int[] picked, int count, Scratch scratch) {
 
+    /** All the rows of one column. */
+    static Rows of(Vector column, Scratch scratch) {
+        return new Rows(new Batch(column.size(), List.of(column)), null, column.size(), scratch);
+    }
+
     Vector column(int index) {
         spend();
         return picked == null ? batch.column(index) : batch.column(index).gather(picked, count);

@@ -3,6 +3,7 @@ package io.cutline.core.expr.eval;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.Reservation;
+import java.util.IdentityHashMap;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -12,7 +13,11 @@ import java.util.function.Function;
  */
 public final class Scratch {
     private static final long MOST_BYTES = 2L * Batch.TARGET_BYTES;
+    /** Like the arrays for one batch's rows, so little is not charged. */
+    private static final int MOST_KEPT_BYTES = 64 << 10;
+
     private static final int SHRINK_FACTOR = 4;
+    private static final long STEPS_PER_CHECKPOINT = 1 << 20;
 
     /** Ends an attempt at several rows. Expressions have no effects, so nothing needs undoing. */
     private static final class TooManyRows extends RuntimeException {
@@ -32,6 +37,9 @@ public final class Scratch {
     private boolean severalRows;
     private long heldBytes;
     private long peakBytes;
+    private long steps;
+    private final IdentityHashMap<ByCode, ByCode.Verdicts> verdicts = new IdentityHashMap<>(0);
+    private int keptBytes;
 
     public Scratch(MemoryAccount account) {
         this.account = account;
@@ -91,9 +99,31 @@ public final class Scratch {
         heldBytes += bytes;
     }
 
+<<<<<<< HEAD
     /** For memory that fewer rows at a time would not lessen. */
     Reservation apart() {
         return new Reservation(account);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** Counts work, in steps such as a look at one character, so that a long evaluation can be cancelled. */
+    public void spend(long moreSteps) {
+        steps += moreSteps;
+        if (steps >= STEPS_PER_CHECKPOINT) {
+            steps = 0;
+            account.checkpoint();
+        }
+    }
+
+    ByCode.Verdicts verdictsOf(ByCode condition) {
+        return verdicts.computeIfAbsent(condition, _ -> new ByCode.Verdicts());
+    }
+
+    /** Whether this many more bytes may be kept from one batch to the next. */
+    boolean mayKeep(int bytes) {
+        boolean fits = bytes <= MOST_KEPT_BYTES - keptBytes;
+        keptBytes += fits ? bytes : 0;
+        return fits;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     long heldBytes() {

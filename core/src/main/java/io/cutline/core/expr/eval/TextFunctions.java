@@ -5,25 +5,45 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
 import io.cutline.core.expr.value.Like;
+<<<<<<< HEAD
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.core.expr.value.Regex;
+=======
+import io.cutline.core.expr.value.Regex;
+import io.cutline.core.expr.value.RegexSearch;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.expr.value.Strings;
 import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.TextTest;
 import io.cutline.core.expr.value.Words;
-import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** The functions on text. */
 final class TextFunctions {
+    /** The largest pattern that is kept with its expression, where no account is charged for it. */
+    private static final int LARGEST_KEPT_PATTERN = 4096;
+
+    /** What RE2 holds for an instruction, as so many characters. */
+    private static final int CHARS_PER_INSTRUCTION = 40;
+
     private TextFunctions() {}
 
     static Optional<Body> find(Expr.Call call) {
         Body body = switch (call.op()) {
+<<<<<<< HEAD
             case LIKE, ILIKE -> test(call, pattern -> Like.compile(pattern, call.op() == Op.ILIKE)::matches);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+            case LIKE, ILIKE -> test(call, pattern -> Like.compile(pattern, call.op() == Op.ILIKE)::matches);
+            case REGEX, IREGEX -> test(call, pattern -> Regex.compile(pattern, call.op() == Op.IREGEX));
+=======
+            case LIKE, ILIKE -> test(call, pattern -> Like.compile(pattern, call.op() == Op.ILIKE));
+            case REGEX, IREGEX -> test(call, pattern -> Regex.compile(pattern, call.op() == Op.IREGEX));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             case MATCH -> test(call, TextFunctions::hasAnyWordOf);
             case LIKE_ESCAPE -> a -> Like.withBackslashes(a.text(0), a.text(1));
             case APPEND -> a -> a.text(0) + a.text(1);
@@ -67,33 +87,60 @@ final class TextFunctions {
             case CONCAT -> TextFunctions::digits;
             case CONCAT_WS -> a -> a.get(0) == null ? 0 : digits(a) + a.text(0).length() * (a.count() - 2L);
             // A pattern is compiled through three arrays of code points.
-            case LIKE, ILIKE, MATCH ->
-                call.arg(1) instanceof Expr.Literal ? null : a -> 3L * a.text(1).length();
+            case LIKE, ILIKE ->
+                isPreparedOnce(call) ? null : a -> 3L * a.text(1).length();
+            // Each distinct word is three objects.
+            case MATCH -> isPreparedOnce(call) ? null : a -> 5L * a.text(1).length();
+            case REGEX, IREGEX -> isPreparedOnce(call) ? null : a -> CHARS_PER_INSTRUCTION * Regex.size(a.text(1));
+            case REGEXP_LIKE,
+                    REGEXP_COUNT,
+                    REGEXP_INSTR,
+                    REGEXP_SUBSTR,
+                    REGEXP_REPLACE,
+                    REGEXP_MATCH,
+                    REGEXP_SPLIT_TO_ARRAY -> {
+                long known = call.arg(1) instanceof Expr.Literal literal && literal.value() instanceof String pattern
+                        ? RegexSearch.sizeInBytes(pattern)
+                        : -1;
+                yield a -> (known < 0 ? RegexSearch.sizeInBytes(a.text(1)) : known) / 4;
+            }
+            // Each character of a template may become an object.
+            case TO_CHAR, PARSE_TIME -> a -> 24L * a.text(1).length();
+            case TRANSLATE -> a -> Strings.growthOfTranslate(a.text(0), a.text(1));
             case LIKE_ESCAPE -> a -> 3L * a.text(0).length();
-            default -> null;
+            default -> ArrayFunctions.growth(call);
         };
     }
 
     private static long digits(Args a) {
         long digits = 0;
         for (Object value : a.values()) {
-            digits += value instanceof BigDecimal ? ObjectVector.widthOf(value) : 0;
+            digits += value instanceof String ? 0 : ObjectVector.widthOf(value);
         }
         return digits;
     }
 
-    /** Tests the first argument by the second, which is prepared only once if it is a literal. */
-    private static Body test(Expr.Call call, Function<String, Predicate<String>> prepare) {
-        if (call.arg(1) instanceof Expr.Literal literal && literal.value() instanceof String constant) {
-            Predicate<String> prepared = prepare.apply(constant);
-            return a -> prepared.test(a.text(0));
+    /** Tests the first argument by the second. */
+    private static Body test(Expr.Call call, Function<String, TextTest> prepare) {
+        if (isPreparedOnce(call)) {
+            TextTest prepared = prepare.apply((String) ((Expr.Literal) call.arg(1)).value());
+            return a -> prepared.matches(a.text(0), a.steps());
         }
-        return a -> prepare.apply(a.text(1)).test(a.text(0));
+        return a -> a.pattern(1, prepare).matches(a.text(0), a.steps());
     }
 
-    private static Predicate<String> hasAnyWordOf(String words) {
+    /** A literal pattern is, unless it would take much memory, or far more than its text. */
+    private static boolean isPreparedOnce(Expr.Call call) {
+        if (!(call.arg(1) instanceof Expr.Literal literal && literal.value() instanceof String pattern)) {
+            return false;
+        }
+        boolean regex = call.op() == Op.REGEX || call.op() == Op.IREGEX;
+        return regex ? Regex.size(pattern) <= 4L * pattern.length() : pattern.length() <= LARGEST_KEPT_PATTERN;
+    }
+
+    private static TextTest hasAnyWordOf(String words) {
         Set<String> wanted = Words.distinct(words);
-        return text -> Words.anyMatch(text, wanted::contains);
+        return (text, _) -> Words.anyMatch(text, wanted::contains);
     }
 
     private static String join(String separator, Expr.Call call, Args a, int first) {

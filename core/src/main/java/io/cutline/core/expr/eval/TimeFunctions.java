@@ -8,6 +8,9 @@ import io.cutline.core.expr.eval.RowFunction.Body;
 import io.cutline.core.expr.value.Casts;
 import io.cutline.core.expr.value.Intervals;
 import io.cutline.core.expr.value.TimeFields;
+import io.cutline.core.expr.value.TimePrinter;
+import io.cutline.core.expr.value.TimeReader;
+import io.cutline.core.expr.value.TimeTemplate;
 import io.cutline.core.expr.value.Times;
 import io.cutline.core.expr.value.Unit;
 import io.cutline.core.expr.value.Zone;
@@ -33,6 +36,16 @@ final class TimeFunctions {
                         : withZone(call, 0, zone -> a -> zone.toInstant(a.whole(1)));
             case CAST_IN_ZONE ->
                 withZone(call, 1, zone -> a -> Casts.cast(a.get(0), call.arg(0).type(), call.type(), zone));
+            case DATE_BIN -> a -> Times.bin(a.interval(0), a.whole(1), a.whole(2));
+            case AGE -> inZone(call, zone -> a -> Times.age(a.whole(0), a.whole(1), zone));
+            case PARSE_TIME -> inZone(call, zone -> a -> TimeReader.read(template(a), a.text(0), call.type(), zone));
+            case TO_CHAR ->
+                switch (call.arg(0).type()) {
+                    case TIMESTAMP -> a -> TimePrinter.print(template(a), a.whole(0), null);
+                    case TIMESTAMPTZ -> inZone(call, zone -> a -> TimePrinter.print(template(a), a.whole(0), zone));
+                    case INTERVAL -> a -> TimePrinter.print(template(a), a.interval(0));
+                    default -> null;
+                };
             case FIT_TIMESTAMP -> a -> Times.round(a.whole(0), (int) a.whole(1));
             case TO_TIMESTAMP -> a -> Times.fromEpochSeconds(a.real(0));
             case MAKE_DATE -> a -> Times.makeDate(a.whole(0), a.whole(1), a.whole(2));
@@ -56,6 +69,14 @@ final class TimeFunctions {
                 ? withZone(call, 2, zone -> withUnit(call, (unit, a) -> TimeFields.extract(unit, a.whole(1), zone)))
                 : withUnit(
                         call, (unit, a) -> TimeFields.extract(unit, call.arg(1).type(), a.get(1)));
+    }
+
+    private static TimeTemplate template(Args a) {
+        return a.prepared(a.text(1), TimeTemplate.class, TimeTemplate::of);
+    }
+
+    private static Body inZone(Expr.Call call, Function<Zone, Body> body) {
+        return hasZone(call) ? withZone(call, 2, body) : body.apply(Zone.UTC);
     }
 
     private static boolean hasZone(Expr.Call call) {

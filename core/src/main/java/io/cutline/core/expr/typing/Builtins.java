@@ -18,6 +18,7 @@ import io.cutline.core.expr.AggregateCall.Kind;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -32,23 +33,25 @@ final class Builtins {
     static final Overloads<Form> FUNCTIONS = new Overloads<>("function");
     static final Overloads<Kind> AGGREGATES = new Overloads<>("function");
 
-    private static final List<Type> NUMBERS = List.of(SMALLINT, INTEGER, BIGINT, NUMERIC, DOUBLE);
+    private static final List<Type> NUMBERS = List.of(SMALLINT, INTEGER, BIGINT, NUMERIC, Type.REAL, DOUBLE);
 
     static {
         comparisons();
         arithmetic();
         mathematics();
         text();
+        regularExpressions();
         timeOperators();
         timeFunctions();
         aggregates();
+        ArrayBuiltins.add();
     }
 
     private Builtins() {}
 
     private static void comparisons() {
         for (Type type : Type.values()) {
-            if (type != Type.UNKNOWN) {
+            if (type != Type.UNKNOWN && type != Type.JSON) {
                 operator("=", Op.EQ, BOOLEAN, type, type);
                 operator("<> !=", Op.NE, BOOLEAN, type, type);
                 operator("<", Op.LT, BOOLEAN, type, type);
@@ -68,13 +71,15 @@ final class Builtins {
             operator("-", Op.NEGATE, type, type);
             OPERATORS.add("+", (_, args) -> args.getFirst(), type, type);
             function(Op.ABS, type, type);
-            if (type != DOUBLE) {
+            if (type != DOUBLE && type != Type.REAL) {
                 operator("%", Op.MODULO, type, type, type);
                 FUNCTIONS.add("mod", plain(Op.MODULO), type, type, type);
             }
             if (type.isInteger()) {
                 operator("&", Op.BIT_AND, type, type, type);
                 operator("|", Op.BIT_OR, type, type, type);
+                operator("<<", Op.SHIFT_LEFT, type, type, INTEGER);
+                operator(">>", Op.SHIFT_RIGHT, type, type, INTEGER);
             }
         }
     }
@@ -88,6 +93,7 @@ final class Builtins {
             FUNCTIONS.add("log10", plain(Op.LOG), type, type);
             FUNCTIONS.add("power pow", plain(Op.POWER), type, type, type);
             operator("^", Op.POWER, type, type, type);
+            function(Op.WIDTH_BUCKET, INTEGER, type, type, type, INTEGER);
         }
         for (Op op : List.of(Op.CBRT, Op.DEGREES, Op.RADIANS, Op.SIN, Op.COS, Op.TAN, Op.ASIN, Op.ACOS, Op.ATAN)) {
             function(op, DOUBLE, DOUBLE);
@@ -118,8 +124,15 @@ final class Builtins {
         FUNCTIONS.add("length char_length character_length", plain(Op.LENGTH), INTEGER, TEXT);
         FUNCTIONS.add("substr substring", plain(Op.SUBSTR), TEXT, TEXT, INTEGER);
         FUNCTIONS.add("substr substring", plain(Op.SUBSTR), TEXT, TEXT, INTEGER, INTEGER);
-        FUNCTIONS.add("substring", refused("substring by regular expression"), TEXT, TEXT, TEXT);
-        FUNCTIONS.add("substring", refused("substring by regular expression"), TEXT, TEXT, TEXT, TEXT);
+        Expr one = new Expr.Literal(INTEGER, 1L);
+        FUNCTIONS.add(
+                "substring",
+                (_, args) -> Exprs.call(
+                        Op.REGEXP_SUBSTR, TEXT, args.get(0), args.get(1), one, one, new Expr.Literal(TEXT, ""), one),
+                TEXT,
+                TEXT,
+                TEXT);
+        FUNCTIONS.add("substring", refused("substring by SIMILAR"), TEXT, TEXT, TEXT, TEXT);
         function(Op.STRPOS, INTEGER, TEXT, TEXT);
         function(Op.SPLIT_PART, TEXT, TEXT, TEXT, INTEGER);
         function(Op.CHR, TEXT, INTEGER);
@@ -168,7 +181,36 @@ final class Builtins {
         function(Op.DATE_TRUNC, TIMESTAMPTZ, TEXT, TIMESTAMPTZ, TEXT);
         function(Op.TO_TIMESTAMP, TIMESTAMPTZ, DOUBLE);
         function(Op.MAKE_DATE, DATE, INTEGER, INTEGER, INTEGER);
-        FUNCTIONS.add("to_timestamp", refused("to_timestamp with a format"), TIMESTAMPTZ, TEXT, TEXT);
+        FUNCTIONS.add("to_timestamp", plain(Op.PARSE_TIME), TIMESTAMPTZ, TEXT, TEXT);
+        FUNCTIONS.add("to_date", plain(Op.PARSE_TIME), DATE, TEXT, TEXT);
+        for (Type type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
+            function(Op.DATE_BIN, type, INTERVAL, type, type);
+            function(Op.AGE, INTERVAL, type, type);
+        }
+        for (Type type : List.of(TIMESTAMP, TIMESTAMPTZ, INTERVAL, INTEGER, BIGINT, NUMERIC, Type.REAL, DOUBLE)) {
+            function(Op.TO_CHAR, TEXT, type, TEXT);
+        }
+    }
+
+    private static void regularExpressions() {
+        withOptional(Op.REGEXP_LIKE, BOOLEAN, 2, TEXT, TEXT, TEXT);
+        withOptional(Op.REGEXP_COUNT, INTEGER, 2, TEXT, TEXT, INTEGER, TEXT);
+        withOptional(Op.REGEXP_INSTR, INTEGER, 2, TEXT, TEXT, INTEGER, INTEGER, INTEGER, TEXT, INTEGER);
+        withOptional(Op.REGEXP_SUBSTR, TEXT, 2, TEXT, TEXT, INTEGER, INTEGER, TEXT, INTEGER);
+        withOptional(Op.REGEXP_REPLACE, TEXT, 3, TEXT, TEXT, TEXT, INTEGER, INTEGER, TEXT);
+        function(Op.REGEXP_REPLACE, TEXT, TEXT, TEXT, TEXT, TEXT);
+        for (Op op : List.of(Op.REGEXP_MATCH, Op.REGEXP_MATCHES, Op.REGEXP_SPLIT_TO_ARRAY)) {
+            withOptional(op, Type.TEXT_ARRAY, 2, TEXT, TEXT, TEXT);
+        }
+        FUNCTIONS.add("regexp_split_to_table", ArrayBuiltins.unnested(Op.REGEXP_SPLIT_TO_ARRAY), TEXT, TEXT, TEXT);
+        FUNCTIONS.add(
+                "regexp_split_to_table", ArrayBuiltins.unnested(Op.REGEXP_SPLIT_TO_ARRAY), TEXT, TEXT, TEXT, TEXT);
+    }
+
+    private static void withOptional(Op op, Type result, int required, Type... params) {
+        for (int count = required; count <= params.length; count++) {
+            function(op, result, Arrays.copyOf(params, count));
+        }
     }
 
     private static void aggregates() {
@@ -177,12 +219,14 @@ final class Builtins {
             AGGREGATES.add("sum", Kind.SUM, type == SMALLINT || type == INTEGER ? BIGINT : exact, type);
             AGGREGATES.add("avg", Kind.AVG, exact, type);
         }
+        AGGREGATES.add("sum", Kind.SUM, Type.REAL, Type.REAL);
+        statistics();
         AGGREGATES.add("count", Kind.COUNT, BIGINT);
         for (Type type : Type.values()) {
             if (type != Type.UNKNOWN) {
                 AGGREGATES.add("count", Kind.COUNT, BIGINT, type);
             }
-            if (type != Type.UNKNOWN && type != BOOLEAN) {
+            if (type != Type.UNKNOWN && type != BOOLEAN && type != Type.JSON) {
                 AGGREGATES.add("min", Kind.MIN, type, type);
                 AGGREGATES.add("max", Kind.MAX, type, type);
             }
@@ -191,19 +235,33 @@ final class Builtins {
         AGGREGATES.add("bool_or", Kind.BOOL_OR, BOOLEAN, BOOLEAN);
     }
 
-    private static void operator(String symbols, Op op, Type result, Type... params) {
+    private static void statistics() {
+        for (Type type : List.of(SMALLINT, INTEGER, BIGINT, NUMERIC, DOUBLE)) {
+            Type result = type == DOUBLE ? DOUBLE : NUMERIC;
+            AGGREGATES.add("var_pop", Kind.VAR_POP, result, type);
+            AGGREGATES.add("var_samp variance", Kind.VAR_SAMP, result, type);
+            AGGREGATES.add("stddev_pop", Kind.STDDEV_POP, result, type);
+            AGGREGATES.add("stddev_samp stddev", Kind.STDDEV_SAMP, result, type);
+        }
+        for (Kind kind : List.of(
+                Kind.COVAR_POP, Kind.COVAR_SAMP, Kind.CORR, Kind.REGR_SLOPE, Kind.REGR_INTERCEPT, Kind.REGR_R2)) {
+            AGGREGATES.add(kind.name().toLowerCase(Locale.ROOT), kind, DOUBLE, DOUBLE, DOUBLE);
+        }
+    }
+
+    static void operator(String symbols, Op op, Type result, Type... params) {
         OPERATORS.add(symbols, plain(op), result, params);
     }
 
-    private static void function(Op op, Type result, Type... params) {
+    static void function(Op op, Type result, Type... params) {
         FUNCTIONS.add(op.name().toLowerCase(Locale.ROOT), plain(op), result, params);
     }
 
-    private static Form plain(Op op) {
+    static Form plain(Op op) {
         return (result, args) -> new Expr.Call(op, result, args);
     }
 
-    private static Form swapped(Form form) {
+    static Form swapped(Form form) {
         return (result, args) -> form.build(result, args.reversed());
     }
 

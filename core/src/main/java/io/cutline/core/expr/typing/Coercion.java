@@ -19,11 +19,17 @@ final class Coercion {
     private Coercion() {}
 
     static Type named(String name) {
+        if (name.startsWith("_")) {
+            return named(name.substring(1)).array();
+        }
         return switch (name.toLowerCase(Locale.ROOT)) {
+            case "real", "float4" -> Type.REAL;
+            case "json" -> Type.JSON;
             case "boolean", "bool" -> Type.BOOLEAN;
             case "smallint", "int2" -> Type.SMALLINT;
             case "integer", "int", "int4" -> Type.INTEGER;
-            case "bigint", "int8", "oid" -> Type.BIGINT;
+            case "oid" -> Type.OID;
+            case "bigint", "int8" -> Type.BIGINT;
             case "numeric", "decimal", "dec" -> Type.NUMERIC;
             case "double precision", "float8", "float" -> Type.DOUBLE;
             case "text", "name", "varchar", "character varying", "char varying" -> Type.TEXT;
@@ -52,6 +58,9 @@ final class Coercion {
             throw ErrorCode.CANNOT_CAST.error("cannot cast type ", expr.type().sqlName(), " to ", type.sqlName());
         }
         if (expr instanceof Expr.Literal literal && expr.type() == Type.UNKNOWN) {
+            if (literal.value() instanceof String text && Typing.isReadLate(type, text)) {
+                return Exprs.call(Op.CAST, type, new Expr.Literal(Type.TEXT, text));
+            }
             return literal.value() instanceof String text
                     ? Folding.ofText(text, type, TextFormat.parse(type, text))
                     : new Expr.Literal(type, null);
@@ -63,6 +72,9 @@ final class Coercion {
     static Expr constrain(Expr expr, String typeName, List<Integer> modifiers) {
         if (modifiers.isEmpty()) {
             return expr;
+        }
+        if (expr.type().isArray()) {
+            throw ErrorCode.UNSUPPORTED.error("an array of a type with a length or precision is not supported");
         }
         int size = modifiers.getFirst();
         if (expr.type() == Type.NUMERIC && modifiers.size() <= 2) {

@@ -40,13 +40,18 @@ final class SessionZone {
         } else if (expr.type() != Type.UNKNOWN) {
             return Folding.foldRoot(Exprs.call(Op.CAST_IN_ZONE, type, expr, argument()));
         }
+        if (expr instanceof Expr.Literal literal
+                && literal.value() instanceof String text
+                && Typing.isReadLate(type, text)) {
+            return Exprs.call(Op.CAST_IN_ZONE, type, new Expr.Literal(Type.TEXT, text), argument());
+        }
         return expr instanceof Expr.Literal literal && literal.value() instanceof String text
                 ? new Expr.Literal(type, TextFormat.parse(type, text, zone))
                 : Coercion.convert(expr, type);
     }
 
     private boolean dependsOnZone(Expr expr, Type type) {
-        return (expr.type() == Type.TIMESTAMPTZ) != (type == Type.TIMESTAMPTZ)
+        return (expr.type().scalar() == Type.TIMESTAMPTZ) != (type.scalar() == Type.TIMESTAMPTZ)
                 && Casts.exists(expr.type(), type)
                 && !instants.isInstant(expr);
     }
@@ -58,7 +63,17 @@ final class SessionZone {
         }
         return switch (call.op()) {
             case CAST -> convert(call.arg(0), call.type());
-            case ADD, SUBTRACT -> call.type() == Type.TIMESTAMPTZ ? withZone(call) : call;
+            case ARRAY_TO_STRING ->
+                call.arg(0).type() == Type.TIMESTAMPTZ_ARRAY
+                        ? new Expr.Call(
+                                call.op(),
+                                call.type(),
+                                call.args().stream()
+                                        .map(arg -> arg.type().isArray() ? convert(arg, Type.TEXT_ARRAY) : arg)
+                                        .toList())
+                        : call;
+            case TO_CHAR, AGE -> call.arg(0).type() == Type.TIMESTAMPTZ ? withZone(call) : call;
+            case ADD, SUBTRACT, GENERATE_SERIES, PARSE_TIME -> call.type() == Type.TIMESTAMPTZ ? withZone(call) : call;
             case DATE_TRUNC, EXTRACT -> call.args().getLast().type() == Type.TIMESTAMPTZ ? withZone(call) : call;
             default -> call;
         };

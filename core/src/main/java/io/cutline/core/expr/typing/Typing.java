@@ -6,6 +6,7 @@ import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.eval.Folding;
 import io.cutline.core.expr.value.Casts;
 import io.cutline.core.expr.value.TextFormat;
@@ -16,7 +17,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+<<<<<<< HEAD
 import java.util.function.IntPredicate;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import java.util.Set;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -27,8 +33,18 @@ import java.util.stream.IntStream;
  * first use. Whatever has no use that gives it one must pass through {@link #resolved}.
  */
 public final class Typing {
-    /** An aggregate, with its arguments cast to the types that it takes. */
-    public record Aggregate(AggregateCall.Kind kind, Type type, List<Expr> args) {}
+    /** An aggregate, with its arguments cast to the types that it takes, and an order as in {@link AggregateCall}. */
+    public record Aggregate(AggregateCall.Kind kind, Type type, List<Expr> args, List<SortKey> order) {
+        public Aggregate(AggregateCall.Kind kind, Type type, List<Expr> args) {
+            this(kind, type, args, List.of());
+        }
+    }
+
+    private static final int LONGEST_EARLY_ARRAY = 4096;
+    private static final Set<String> JSON_OPERATORS = Set.of("->", "->>", "#>", "#>>");
+
+    /** These are functions of the array that {@code array_agg} gathers. */
+    private static final Set<String> GATHERING = Set.of("string_agg", "percentile_cont", "percentile_disc", "mode");
 
     private final List<Type> params;
     private final Instants instants;
@@ -47,6 +63,11 @@ public final class Typing {
 
     public static Expr string(String text) {
         return new Expr.Literal(Type.UNKNOWN, text);
+    }
+
+    /** Whether a string is an array so long that it is left for the query to read, whose memory is charged. */
+    public static boolean isReadLate(Type type, String text) {
+        return type.isArray() && text.length() > LONGEST_EARLY_ARRAY;
     }
 
     public static Expr nullLiteral() {
@@ -68,7 +89,7 @@ public final class Typing {
     }
 
     public static boolean isAggregate(String name) {
-        return Builtins.AGGREGATES.has(name);
+        return Builtins.AGGREGATES.has(name) || GATHERING.contains(name);
     }
 
     /** The parameter at this position, counted from 0. */
@@ -169,7 +190,13 @@ public final class Typing {
     }
 
     public Expr operator(String symbol, Expr left, Expr right) {
-        if (symbol.equals("||") && (isText(left) || isText(right))) {
+        if (left.type() == Type.TEXT && JSON_OPERATORS.contains(symbol)) {
+            // So that they take _source as it is.
+            return operator(symbol, coerce(left, Type.JSON), right);
+        } else if (symbol.equals("||")
+                && (isText(left) || isText(right))
+                && !left.type().isArray()
+                && !right.type().isArray()) {
             return Exprs.call(Op.APPEND, Type.TEXT, coerce(left, Type.TEXT), coerce(right, Type.TEXT));
         }
         Expr call = build(chooseOperator(symbol, left, right), List.of(left, right));
@@ -189,6 +216,13 @@ public final class Typing {
     private static Signature<Builtins.Form> chooseOperator(String symbol, Expr left, Expr right) {
         Type leftType = left.type() == Type.UNKNOWN ? right.type() : left.type();
         Type rightType = right.type() == Type.UNKNOWN ? left.type() : right.type();
+        if (leftType != rightType
+                && leftType.isNumber()
+                && rightType.isNumber()
+                && (leftType == Type.REAL || rightType == Type.REAL)) {
+            // PostgreSQL has operators between a real and a double, and prefers those.
+            return Builtins.OPERATORS.choose(symbol, List.of(Type.DOUBLE, Type.DOUBLE));
+        }
         return Builtins.OPERATORS
                 .exact(symbol, List.of(leftType, rightType))
                 .orElseGet(() -> Builtins.OPERATORS.choose(symbol, List.of(left.type(), right.type())));
@@ -213,15 +247,22 @@ public final class Typing {
                         Op.valueOf(name.toUpperCase(Locale.ROOT)),
                         Type.TEXT,
                         args.stream()
-                                .map(arg -> arg.type() == Type.TIMESTAMPTZ ? coerce(arg, Type.TEXT) : resolved(arg))
+                                .map(arg -> arg.type().scalar() == Type.TIMESTAMPTZ
+                                        ? coerce(arg, Type.TEXT)
+                                        : resolved(arg))
                                 .toList());
             }
-            case "date", "text", "bool", "int2", "int4", "int8", "float8" -> {
+            case "date", "text", "bool", "int2", "int4", "int8", "float4", "float8" -> {
                 requireArgs(name, args.size() == 1);
                 // Only a literal is read as the result's type. A parameter gets the type that the function prefers.
                 Expr arg = args.getFirst();
                 boolean open = name.equals("date") && arg instanceof Expr.Param && arg.type() == Type.UNKNOWN;
                 yield coerce(open ? coerce(arg, Type.TIMESTAMPTZ) : arg, type(name));
+            }
+            case "age" -> {
+                List<Expr> both =
+                        args.size() == 1 ? List.of(function("current_date", List.of()), args.getFirst()) : args;
+                yield build(Builtins.FUNCTIONS.choose(name, types(both)), both);
             }
             default -> build(Builtins.FUNCTIONS.choose(name, types(args)), args);
         };
@@ -241,12 +282,17 @@ public final class Typing {
             return caseWhen(List.of(operator("=", value, other)), List.of(nullLiteral()), value);
         }
         Expr call = new Expr.Call(Op.NULLIF, compared, coerceAll(List.of(value, other), compared));
-        boolean uncast = value.type() != Type.UNKNOWN && (compared.isInteger() || compared.isTimestamp());
+        boolean uncast = value.type() != Type.UNKNOWN
+                && (compared.isInteger() || compared.isTimestamp() || value.type() == Type.REAL);
         return uncast ? coerce(call, value.type()) : call;
     }
 
     /** No arguments mean {@code count(*)}. */
     public Aggregate aggregate(String name, List<Expr> args) {
+        if (name.equals("array_agg") && args.size() == 1 && args.getFirst().type() != Type.UNKNOWN) {
+            return new Aggregate(
+                    AggregateCall.Kind.ARRAY_AGG, args.getFirst().type().array(), args);
+        }
         Signature<AggregateCall.Kind> form = Builtins.AGGREGATES.choose(name, types(args));
         return new Aggregate(form.meaning(), form.result(), coerceEach(args, form.params()));
     }
@@ -270,6 +316,7 @@ public final class Typing {
         return Exprs.or(tests);
     }
 
+<<<<<<< HEAD
     /** Tests for the first of these being one of the rest, which have its type. */
     private List<Expr> among(List<Expr> alike) {
         List<Expr> constants = new ArrayList<>(alike.subList(0, 1));
@@ -291,6 +338,53 @@ public final class Typing {
 
     private static boolean readsColumn(Expr item) {
         return Exprs.anyMatch(item, Expr.Ref.class::isInstance);
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    /** {@code ARRAY[...]}. */
+    public Expr array(List<Expr> items) {
+        if (items.isEmpty()) {
+            throw ErrorCode.INDETERMINATE_TYPE.error("cannot determine type of empty array");
+        }
+        return array(items, commonType(items, "ARRAY").array());
+    }
+
+    /** {@code ARRAY[...]} directly under a cast, which then applies to each item. */
+    public Expr array(List<Expr> items, Type type) {
+        items.stream().map(Expr::type).filter(Type::isArray).forEach(Type::array);
+        return Folding.foldRoot(new Expr.Call(Op.ARRAY, type, coerceAll(items, type.scalar())));
+    }
+
+    /** One element, or with two places a slice. */
+    public Expr subscript(Expr array, List<Expr> places) {
+        if (!array.type().isArray()) {
+            throw ErrorCode.DATATYPE_MISMATCH.error(
+                    "cannot subscript type ", array.type().sqlName(), " because it does not support subscripting");
+        }
+        if (!places.stream().allMatch(place -> place.type().isNumber() || place.type() == Type.UNKNOWN)) {
+            throw ErrorCode.DATATYPE_MISMATCH.error("array subscript must have type integer");
+        }
+        List<Expr> args = new ArrayList<>(List.of(array));
+        args.addAll(coerceAll(places, Type.INTEGER));
+        return places.size() == 1
+                ? new Expr.Call(Op.SUBSCRIPT, array.type().scalar(), args)
+                : new Expr.Call(Op.SLICE, array.type(), args);
+    }
+
+    /** @param symbol a comparison, or an operator of LIKE or of regular expressions */
+    public Expr any(String symbol, Expr value, Expr array) {
+        if (!array.type().isArray() && array.type() != Type.UNKNOWN) {
+            throw ErrorCode.WRONG_OBJECT_TYPE.error("op ANY/ALL (array) requires array on right side");
+        }
+        Type type = chooseOperator(symbol, value, new Expr.Literal(array.type().scalar(), null))
+                .params()
+                .getFirst();
+        return Exprs.call(
+                Op.ANY,
+                Type.BOOLEAN,
+                coerce(value, type),
+                coerce(array, type.array()),
+                new Expr.Literal(Type.TEXT, symbol));
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** @param escape null when there is no ESCAPE clause */

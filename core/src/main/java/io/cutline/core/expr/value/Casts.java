@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import java.math.BigDecimal;
 
@@ -8,6 +9,9 @@ public final class Casts {
     private Casts() {}
 
     public static boolean exists(Type from, Type to) {
+        if (from.isArray() && to.isArray()) {
+            return exists(from.scalar(), to.scalar());
+        }
         return isImplicit(from, to)
                 || isImplicit(to, from)
                 || from == Type.TEXT
@@ -18,6 +22,9 @@ public final class Casts {
 
     /** Numbers and times convert, unasked, to the types of their kind that are declared after them. */
     public static boolean isImplicit(Type from, Type to) {
+        if (from.isArray() && to.isArray()) {
+            return isImplicit(from.scalar(), to.scalar());
+        }
         boolean alike =
                 (from.isNumber() && to.isNumber()) || ((from == Type.DATE || from.isTimestamp()) && to.isTimestamp());
         return from == to || from == Type.UNKNOWN || (alike && from.compareTo(to) < 0);
@@ -25,6 +32,13 @@ public final class Casts {
 
     /** A cast to or from {@code timestamptz}, in a zone. */
     public static Object cast(Object value, Type from, Type to, Zone zone) {
+        if (from.isArray() && to.isArray()) {
+            return ((SqlArray) value).map(to.scalar(), element -> cast(element, from.scalar(), to.scalar(), zone));
+        } else if (from.isArray() || to.isArray()) {
+            return value instanceof String text
+                    ? TextFormat.parse(to, text, zone)
+                    : TextFormat.format(from, value, zone);
+        }
         if (to == Type.TIMESTAMPTZ) {
             return value instanceof String text
                     ? TextFormat.parse(to, text, zone)
@@ -48,16 +62,30 @@ public final class Casts {
         if (from == to) {
             return value;
         }
+        if (value instanceof Float number && to != Type.TEXT) {
+            return to == Type.NUMERIC ? Reals.toNumeric(number) : cast(number.doubleValue(), Type.DOUBLE, to);
+        }
         return switch (to) {
             case TEXT -> from == Type.BOOLEAN ? value.toString() : TextFormat.format(from, value);
             case BOOLEAN -> (Long) value != 0;
-            case SMALLINT, INTEGER, BIGINT -> toInteger(value, to);
+            case SMALLINT, INTEGER, OID, BIGINT -> toInteger(value, to);
             case NUMERIC -> value instanceof Double number ? Numerics.of(number) : BigDecimal.valueOf((Long) value);
             case DOUBLE ->
                 value instanceof BigDecimal number ? Numerics.toDouble(number) : ((Long) value).doubleValue();
             case DATE -> Times.day((Long) value);
             case TIMESTAMP, TIMESTAMPTZ -> from == Type.DATE ? Times.timestamp((Long) value, 0) : value;
-            case INTERVAL, UNKNOWN -> throw new IllegalArgumentException("no cast from " + from + " to " + to);
+            case REAL ->
+                switch (value) {
+                    case Double number -> Reals.narrow(number);
+                    case BigDecimal number -> Reals.of(number);
+                    default -> ((Long) value).floatValue();
+                };
+            case INTERVAL, UNKNOWN, JSON -> throw new IllegalArgumentException("no cast from " + from + " to " + to);
+            default -> {
+                DigitCount digits = new DigitCount();
+                yield ((SqlArray) value)
+                        .map(to.scalar(), element -> digits.add(cast(element, from.scalar(), to.scalar())));
+            }
         };
     }
 

@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * The search for one text in another. {@link String#indexOf} can take the product of the two lengths, and holds up every collection
  * meanwhile, which stops the whole node. So a long needle is found by a rolling hash, after Karp and Rabin, which needs no memory.
  */
-final class Needle {
+public final class Needle {
     static final int LONGEST_PLAIN = 64;
 
     private static final long PRIME = Integer.MAX_VALUE;
@@ -18,7 +18,7 @@ final class Needle {
     private Needle() {}
 
     /** Equals {@code text.indexOf(part, from)}. */
-    static int find(String text, String part, int from) {
+    public static int find(String text, String part, int from) {
         int length = part.length();
         if (length <= LONGEST_PLAIN || text.length() - from - length < LONGEST_PLAIN) {
             return findPlainly(text, part, from);

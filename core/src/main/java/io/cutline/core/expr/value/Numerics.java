@@ -33,7 +33,9 @@ public final class Numerics {
     }
 
     public static boolean fits(long value, Type type) {
-        return type == Type.INTEGER ? value == (int) value : (type != Type.SMALLINT || value == (short) value);
+        return (type == Type.INTEGER || type == Type.OID)
+                ? value == (int) value
+                : (type != Type.SMALLINT || value == (short) value);
     }
 
     public static long checkRange(long value, Type type) {

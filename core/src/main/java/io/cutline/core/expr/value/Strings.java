@@ -5,9 +5,11 @@ import io.cutline.core.cpu.Effort;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /** Text functions. Positions count code points from 1, and under the C collation only ASCII letters have a case. */
 public final class Strings {
@@ -146,12 +148,49 @@ public final class Strings {
 
     public static String translate(String text, String from, String to) {
         StringBuilder result = new StringBuilder(text.length());
+<<<<<<< HEAD
         text.codePoints().mapToObj(Character::toString).forEach(character -> {
             Effort.spend(1L + from.length() + to.length());
             long position = position(from, character);
             result.append(position == 0 ? character : slice(to, position - 1, position));
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        text.codePoints().mapToObj(Character::toString).forEach(character -> {
+            long position = position(from, character);
+            result.append(position == 0 ? character : slice(to, position - 1, position));
+=======
+        int[] replacements = to.codePoints().toArray();
+        IntUnaryOperator places = placesIn(from);
+        text.codePoints().forEach(character -> {
+            int place = places.applyAsInt(character);
+            if (place < replacements.length) {
+                result.appendCodePoint(place < 0 ? character : replacements[place]);
+            }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         });
         return result.toString();
+    }
+
+    /** Where a character first stands among these, or -1. Many are looked up in a table. */
+    private static IntUnaryOperator placesIn(String characters) {
+        if (characters.length() <= Needle.LONGEST_PLAIN) {
+            return character -> {
+                int index = characters.indexOf(character);
+                return index < 0 ? -1 : characters.codePointCount(0, index);
+            };
+        }
+        int[] listed = characters.codePoints().toArray();
+        int[] table = new int[Arrays.stream(listed).max().orElseThrow() + 1];
+        Arrays.fill(table, -1);
+        for (int place = listed.length - 1; place >= 0; place--) {
+            table[listed[place]] = place;
+        }
+        return character -> character < table.length ? table[character] : -1;
+    }
+
+    /** How many characters' worth of memory {@link #translate} may add: any may become two, and its table has a place for each. */
+    public static long growthOfTranslate(String text, String from) {
+        boolean hasTable = from.length() > Needle.LONGEST_PLAIN;
+        return 2L * text.length() + (hasTable ? from.codePoints().max().orElseThrow() : 0);
     }
 
     /** A negative field counts from the end. */

@@ -3,6 +3,7 @@ package io.cutline.core.expr.value;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Interval;
+import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -34,11 +35,13 @@ public final class TextFormat {
         Values.spendOn(value);
         return switch (type) {
             case BOOLEAN -> (Boolean) value ? "t" : "f";
-            case SMALLINT, INTEGER, BIGINT, TEXT, UNKNOWN -> value.toString();
+            case SMALLINT, INTEGER, OID, BIGINT, TEXT, UNKNOWN, JSON -> value.toString();
             case NUMERIC -> ((BigDecimal) value).toPlainString();
-            case DOUBLE -> formatDouble((Double) value);
+            case DOUBLE -> formatFloating((Double) value, value.toString(), 15);
+            case REAL -> formatFloating((Float) value, Reals.shortestDigits((Float) value), 6);
             case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.format(type, (Long) value, zone);
             case INTERVAL -> IntervalText.format((Interval) value);
+            default -> ArrayText.format((SqlArray) value, zone);
         };
     }
 
@@ -62,23 +65,38 @@ public final class TextFormat {
         return switch (type) {
             case TEXT, UNKNOWN -> text;
             case BOOLEAN -> parseBoolean(bare);
-            case SMALLINT, INTEGER, BIGINT -> parseInteger(type, bare);
+            case SMALLINT, INTEGER, OID, BIGINT -> parseInteger(type, bare);
             case NUMERIC -> parseNumeric(bare);
             case DOUBLE -> parseDouble(bare);
             case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.parse(type, bare, zone);
             case INTERVAL -> IntervalText.parse(bare);
+            case REAL -> {
+                double wide = parseDouble(bare);
+                yield Reals.checked(
+                        Double.isFinite(wide) ? Float.parseFloat(bare) : (float) wide,
+                        Double.isInfinite(wide),
+                        wide == 0);
+            }
+            case JSON -> JsonText.checked(text);
+            default -> ArrayText.parse(type.scalar(), bare, zone);
         };
     }
 
-    /** The shortest digits that read back as the same double. */
-    private static String formatDouble(double value) {
+    /** @param digits the shortest that read back as the same double or real */
+    private static String formatFloating(double value, String digits, int leastWithExponent) {
         if (!Double.isFinite(value)) {
             return Double.toString(value);
         }
         String sign = Math.copySign(1, value) < 0 ? "-" : "";
+<<<<<<< HEAD
         BigDecimal shortest = shortest(Math.abs(value)).stripTrailingZeros();
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+        BigDecimal shortest = BigDecimal.valueOf(Math.abs(value)).stripTrailingZeros();
+=======
+        BigDecimal shortest = new BigDecimal(digits).abs().stripTrailingZeros();
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         int exponent = shortest.precision() - shortest.scale() - 1;
-        if (exponent >= -4 && exponent < 15) {
+        if (exponent >= -4 && exponent < leastWithExponent) {
             return sign + shortest.toPlainString();
         }
         return sign

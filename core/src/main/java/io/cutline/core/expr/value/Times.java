@@ -105,6 +105,40 @@ public final class Times {
         return timestamp(start.toEpochDay(), 0);
     }
 
+    /** The start of the bin that a timestamp is in, among bins of one length of which one starts at the origin. */
+    public static long bin(Interval stride, long timestamp, long origin) {
+        if (stride.months() != 0) {
+            throw ErrorCode.UNSUPPORTED.error("timestamps cannot be binned into intervals containing months or years");
+        }
+        try {
+            long length = Math.addExact(Math.multiplyExact(stride.days(), DAY), stride.micros());
+            if (length <= 0) {
+                throw ErrorCode.DATETIME_OVERFLOW.error("stride must be greater than zero");
+            }
+            return timestamp(
+                    day(timestamp),
+                    timeOfDay(timestamp) - Math.floorMod(Math.subtractExact(timestamp, origin), length));
+        } catch (ArithmeticException _) {
+            throw outOfRange();
+        }
+    }
+
+    /** The difference of each field of the local times. A month that is borrowed is as long as the earlier time's. */
+    public static Interval age(long to, long from, Zone zone) {
+        if (to < from) {
+            return Intervals.negate(age(/* to= */ from, /* from= */ to, zone));
+        }
+        LocalDate first = LocalDate.ofEpochDay(day(zone.toLocal(from)));
+        LocalDate last = LocalDate.ofEpochDay(day(zone.toLocal(to)));
+        long micros = timeOfDay(zone.toLocal(to)) - timeOfDay(zone.toLocal(from));
+        int days = last.getDayOfMonth() - first.getDayOfMonth() - (micros < 0 ? 1 : 0);
+        int months = 12 * (last.getYear() - first.getYear()) + last.getMonthValue() - first.getMonthValue();
+        return new Interval(
+                days < 0 ? months - 1 : months,
+                days < 0 ? days + first.lengthOfMonth() : days,
+                Math.floorMod(micros, DAY));
+    }
+
     public static Interval truncate(Unit unit, Interval interval) {
         if (!unit.hasLength() || unit == Unit.WEEK) {
             throw notTruncatable(unit, Type.INTERVAL);

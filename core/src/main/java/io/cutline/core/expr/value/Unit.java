@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** A unit or field of time, under every name that PostgreSQL accepts for it. */
 public enum Unit {
@@ -66,6 +67,11 @@ public enum Unit {
 
     boolean isOfZone() {
         return this == TIMEZONE || this == TIMEZONE_HOUR || this == TIMEZONE_MINUTE;
+    }
+
+    /** No stretch of this unit is longer, in UTC. It is 0 for a field that has no length. */
+    public long longestMicros() {
+        return TimeUnit.DAYS.toMicros(31L * months + days) + micros;
     }
 
     boolean hasLength() {

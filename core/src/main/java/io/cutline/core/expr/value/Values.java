@@ -1,10 +1,17 @@
 package io.cutline.core.expr.value;
 
+<<<<<<< HEAD
 import io.cutline.core.cpu.Effort;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+import io.cutline.core.data.CodedText;
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.SqlArray;
+import io.cutline.core.data.TextDictionary;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import java.math.BigDecimal;
@@ -19,8 +26,23 @@ import java.math.BigInteger;
 public final class Values {
     private static final long NULL_HASH = 0x6A09E667F3BCC909L;
 
+<<<<<<< HEAD
     /** Work on a narrower value spends no {@link Effort}: a batch of such is soon over, and their loops are hot. */
     static final int NARROW_WIDTH = 256;
+||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
+=======
+    private record ArrayKey(SqlArray array) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof ArrayKey key && compare(array, key.array) == 0;
+        }
+
+        @Override
+        public int hashCode() {
+            return array.hashCode();
+        }
+    }
+>>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     private Values() {}
 
@@ -46,8 +68,27 @@ public final class Values {
                 yield number.compareTo((BigDecimal) right);
             }
             case Boolean flag -> flag.compareTo((Boolean) right);
+            case Float number -> compareDoubles(number, (Float) right);
+            case SqlArray array -> compareArrays(array.elements(), ((SqlArray) right).elements());
             default -> span((Interval) left).compareTo(span((Interval) right));
         };
+    }
+
+    /** By the first elements that differ, among which NULL is the greatest, and then by length. */
+    @SuppressWarnings("ReferenceEquality") // Rows often share one long array.
+    private static int compareArrays(Vector left, Vector right) {
+        if (left == right) {
+            return 0;
+        }
+        for (int i = 0; i < Math.min(left.size(), right.size()); i++) {
+            int order = left.isNull(i) || right.isNull(i)
+                    ? Boolean.compare(left.isNull(i), right.isNull(i))
+                    : compare(left, i, right, i);
+            if (order != 0) {
+                return order;
+            }
+        }
+        return left.size() - right.size();
     }
 
     public static int compareDoubles(double left, double right) {
@@ -115,6 +156,8 @@ public final class Values {
                 yield number.stripTrailingZeros();
             }
             case Interval interval -> span(interval);
+            case Float number -> number + 0.0f;
+            case SqlArray array -> new ArrayKey(array);
             case null, default -> value;
         };
     }
@@ -134,10 +177,24 @@ public final class Values {
 
     /** Folds one more column into the hash of each row. */
     public static void hashInto(Vector vector, long[] hashes) {
-        if (vector instanceof ObjectVector(Type type, Object[] texts) && type == Type.TEXT) {
+        if (ObjectVector.codesOf(vector) instanceof CodedText(TextDictionary dictionary, int[] codes, var _)) {
+            for (int row = 0; row < codes.length; row++) {
+                hashes[row] = hashes[row] * 31
+                        + (codes[row] == TextDictionary.NONE ? NULL_HASH : mix(dictionary.hash(codes[row])));
+            }
+            return;
+        }
+        if (vector instanceof ObjectVector objects && objects.type() == Type.TEXT) {
+            Object[] texts = objects.values();
             // The commonest key, without a test of its type for each row.
             for (int row = 0; row < texts.length; row++) {
                 hashes[row] = hashes[row] * 31 + (texts[row] instanceof String text ? mix(text.hashCode()) : NULL_HASH);
+            }
+            return;
+        }
+        if (vector instanceof LongVector(var _, long[] longs, boolean[] nulls) && nulls == null) {
+            for (int row = 0; row < longs.length; row++) {
+                hashes[row] = hashes[row] * 31 + mix(longs[row]);
             }
             return;
         }

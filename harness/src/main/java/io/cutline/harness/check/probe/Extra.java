@@ -4,6 +4,14 @@ package io.cutline.harness.check.probe;
 public enum Extra {
     /** On every node, transactions that outlast a fault. */
     TRANSACTIONS,
+    /** On every node, cursors that outlast a fault. */
+    CURSORS,
+    /** Writes with external versions, through an alias too. */
+    VERSIONS,
     /** Indices are created, given fields, and deleted. */
-    SCHEMA
+    SCHEMA,
+    /** The groups of the indices under load split, one every five seconds. */
+    SPLITS,
+    /** Load, import, COPY, backup and restore run over and over. */
+    TOOLS
 }

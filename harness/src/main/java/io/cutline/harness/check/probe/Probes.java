@@ -29,6 +29,9 @@ public final class Probes {
     /** How the names begin of the indices that come and go. */
     public static final String NEW = "check_new_";
 
+    /** It is there only with {@link Extra#VERSIONS}. */
+    static final String VERSIONS = "check_versions";
+
     static final String IDLE = "check_idle";
     public static final List<String> INDICES = List.of(LEFT, RIGHT, IDLE);
 
@@ -61,8 +64,11 @@ public final class Probes {
                 """.formatted(shards, replicas);
     }
 
-    public void createIndices() {
-        INDICES.forEach(index -> createIndex(nodes.getFirst().rest(), index, nodes.size(), 2));
+    public void createIndices(int shards, List<Extra> extras) {
+        INDICES.forEach(index -> createIndex(nodes.getFirst().rest(), index, shards, 2));
+        if (extras.contains(Extra.VERSIONS)) {
+            ExternalVersions.createIndex(nodes.getFirst().rest(), shards);
+        }
     }
 
     /** Each task runs until the notebook's clock is stopped. */
@@ -82,11 +88,14 @@ public final class Probes {
         for (Extra extra : extras) {
             for (int node = 0; node < nodes.size(); node++) {
                 RandomGenerator random = seeds.split();
-                clients.add(
-                        switch (extra) {
-                            case TRANSACTIONS -> new LongTransactions(reads, node, nodes.get(node), notebook, random);
-                            case SCHEMA -> () -> keepMakingIndices(reads, random);
-                        });
+                switch (extra) {
+                    case TRANSACTIONS ->
+                        clients.add(new LongTransactions(reads, node, nodes.get(node), notebook, random));
+                    case CURSORS -> clients.add(new SlowCursors(reads, node, nodes.get(node), notebook, random));
+                    case VERSIONS -> clients.add(new ExternalVersions(this, nodes, notebook, random));
+                    case SCHEMA -> clients.add(() -> keepMakingIndices(reads, random));
+                    case SPLITS, TOOLS -> {} // These are clients for the whole cluster, and no probes.
+                }
             }
         }
         return clients;

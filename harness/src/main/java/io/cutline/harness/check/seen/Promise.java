@@ -24,6 +24,7 @@ public enum Promise {
     REPEATABLE_READ("REPEATABLE READ"),
     LOST_SHARD_IS_NAMED("A lost shard is named"),
     SCHEMA("Indices and mappings"),
+    TOOLS("Tools move data whole"),
     RECOVERS("Recovers by itself");
 
     private final String title;

@@ -81,6 +81,7 @@ class JudgeTest {
             join(73_000, 100, 100),
             new Event.Bulk(span(73_000), 100, true),
             new Event.Trial(Promise.SCHEMA, "new indices", 1, List.of()),
+            new Event.Trial(Promise.TOOLS, "loads", 1, List.of()),
             new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
 
     @Test

@@ -1,0 +1,217 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.util.Threads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * {@code cutline import}, from a real OpenSearch. With {@code -Dcutline.importPause=PT12M} an import that was killed stays
+ * down for longer than tombstones usually last.
+ */
+@ExtendWith(SharedCluster.class)
+class ImportTest {
+    private static final int DOCUMENTS = 6000;
+
+    /** The writers leave the ids below this alone. */
+    private static final int RESERVED = 200;
+
+    @TempDir
+    static Path dir;
+
+    private static RealOpenSearch openSearch;
+
+    private final RestClient source = openSearch.rest();
+    private final RestClient copy;
+    private final String address;
+
+    ImportTest(LocalCluster cluster) {
+        copy = cluster.rest(0);
+        address = cluster.node(1).http();
+    }
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        openSearch = RealOpenSearch.start(dir);
+    }
+
+    @AfterAll
+    static void stop() {
+        openSearch.close();
+    }
+
+    @Test
+    void itFindsArraysAndSaysWhatItCannotMap() throws IOException {
+        source.put("/shops", """
+                {"mappings": {"properties": {"spot": {"type": "geo_point"}, "note": {"type": "text", "analyzer": "whitespace"},
+                  "staff": {"type": "nested", "properties": {"age": {"type": "byte"}}}, "big": {"type": "unsigned_long"}}}}""").require();
+        source.put("/shops/_doc/a%20%22b", """
+                {"city": "Oslo", "tags": "one", "price": 1.10, "opened": "2024/01/02", "spot": [10.7, 59.9],
+                 "note": "\\ud83d\\ude00", "staff": {"age": "30"}, "hits": [{"timed_out": true}]}""").require();
+        source.put("/shops/_doc/c", "{\"tags\": [\"two\", \"three\"], \"staff\": [{\"age\": 1}, {\"age\": 2}]}")
+                .require();
+        source.put("/shops/_doc/huge", "{\"big\": 18446744073709551615}").require();
+
+        Program run = Program.run(Map.of(), command("shops"));
+        assertThat(run.exitCode()).as(run.output()).isEqualTo(1);
+        assertThat(run.output())
+                .contains(
+                        "tags: an array",
+                        "spot: no column",
+                        "note: analyzer",
+                        "staff: nested",
+                        "rejected huge",
+                        "2 documents copied");
+        assertThat(copy.sql(
+                                "SELECT \"city.keyword\", \"tags.keyword\", price, opened::text, \"staff.age\" FROM shops ORDER BY _id")
+                        .require()
+                        .get("rows"))
+                .hasToString(
+                        "[[\"Oslo\",[\"one\"],1.1,\"2024-01-02 00:00:00\",[30]],[null,[\"two\",\"three\"],null,null,[1,2]]]");
+        assertThat(copy.get("/shops/_doc/a%20%22b").body()).contains("1.10");
+
+        Program missing = Program.run(Map.of(), command("absent"));
+        assertThat(missing.exitCode()).isEqualTo(4);
+        assertThat(copy.get("/absent").status()).isEqualTo(404);
+    }
+
+    @ParameterizedTest(name = "external versions: {0}")
+    @ValueSource(booleans = {false, true})
+    void aCopyEqualsItsSourceAfterACrashAmidWritesAndDeletes(boolean versioned)
+            throws IOException, InterruptedException {
+        String index = "moved-" + versioned;
+        source.put("/" + index, "{\"settings\": {\"number_of_shards\": 2, \"number_of_replicas\": 0}}")
+                .require();
+        source.bulk(IntStream.range(0, DOCUMENTS)
+                        .mapToObj(id -> action(index, id, 100, false, versioned))
+                        .collect(Collectors.joining()))
+                .require();
+        Program.run(Map.of(), command(index, "--prepare")).require();
+
+        // These reach OpenSearch only at the end, so the import is sure to read an older state of each.
+        String late = IntStream.range(0, RESERVED / 2)
+                .mapToObj(id -> action(index, id, 101, id % 2 == 0, versioned))
+                .collect(Collectors.joining());
+        copy.bulk(late).require();
+        if (versioned) {
+            // OpenSearch would refuse this one, which the copy cannot know yet.
+            copy.bulk(action(index, RESERVED - 1, 99, false, true)).require();
+        }
+        AtomicBoolean paused = new AtomicBoolean();
+        CompletableFuture<Void> writing = Threads.start(() -> writeToBoth(index, versioned, paused));
+        try {
+            String mode = "--external-versions=" + versioned;
+            killOnceUnderWay(command(index, mode, "--page-size=10", "--parallel=1"), progressFile(index));
+            Thread.sleep(Duration.parse(System.getProperty("cutline.importPause", "PT0S")));
+            assertThat(Program.run(Map.of(), command(index, mode, "--page-size=200"))
+                            .require())
+                    .contains("Going on after");
+        } finally {
+            paused.set(true);
+        }
+        writing.join();
+        source.bulk(late).require();
+
+        String ids = Json.write(Map.of(
+                "ids",
+                IntStream.range(0, DOCUMENTS + RESERVED)
+                        .mapToObj(Integer::toString)
+                        .toList()));
+        List<String> expected = states(source, index, ids, versioned);
+        assertThat(expected).anyMatch(state -> state.contains("missing"));
+        assertThat(states(copy, index, ids, versioned)).isEqualTo(expected);
+        assertThat(copy.get("/" + index + "/_settings").body()).doesNotContain("gc_deletes");
+        assertThat(progressFile(index)).doesNotExist();
+    }
+
+    private void writeToBoth(String index, boolean versioned, AtomicBoolean paused) {
+        Random random = new Random(1);
+        for (long version = 101; !paused.get(); ) {
+            StringBuilder bulk = new StringBuilder();
+            for (int i = 0; i < 10; i++) {
+                bulk.append(action(
+                        index, RESERVED + random.nextInt(DOCUMENTS), version++, random.nextBoolean(), versioned));
+            }
+            source.bulk(bulk.toString()).require();
+            assertThat(copy.bulk(bulk.toString()).require().findValues("status"))
+                    .map(JsonNode::asInt)
+                    .isSubsetOf(200, 201, 404, versioned ? 409 : 200);
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+    }
+
+    private static void killOnceUnderWay(String[] command, Path progress) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(command)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        while (!Files.exists(progress)) {
+            assertThat(process.waitFor(Duration.ofMillis(10)))
+                    .as("the import has ended")
+                    .isFalse();
+        }
+        process.descendants().forEach(ProcessHandle::destroyForcibly);
+        process.destroyForcibly().waitFor();
+    }
+
+    private static String action(String index, int id, long version, boolean delete, boolean versioned) {
+        String header = "{\"%s\": {\"_index\": \"%s\", \"_id\": \"%d\"%s}}\n"
+                .formatted(
+                        delete ? "delete" : "index",
+                        index,
+                        id,
+                        versioned ? ", \"version_type\": \"external\", \"version\": " + version : "");
+        return delete ? header : header + "{\"v\": " + version + "}\n";
+    }
+
+    private static List<String> states(RestClient rest, String index, String ids, boolean versioned) {
+        return rest.post("/" + index + "/_mget", ids)
+                .require()
+                .get("docs")
+                .valueStream()
+                .map(doc -> doc.get("_id")
+                        + (doc.required("found").asBoolean()
+                                ? " " + doc.get("_source") + (versioned ? doc.get("_version") : "")
+                                : " missing"))
+                .toList();
+    }
+
+    private String[] command(String index, String... options) {
+        List<String> command = new ArrayList<>(List.of(
+                Program.HOME.resolve("bin/cutline").toString(),
+                "import",
+                "http://" + openSearch.address(),
+                index,
+                "--http=" + address,
+                "--progress-file=" + progressFile(index)));
+        command.addAll(List.of(options));
+        return command.toArray(String[]::new);
+    }
+
+    private static Path progressFile(String index) {
+        return dir.resolve(index + ".json");
+    }
+}

@@ -1,0 +1,253 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.util.Threads;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an index and its writers bring along from OpenSearch. JSON here uses single quotes for double ones. */
+class OpenSearchConventionsTest {
+    private static LocalCluster cluster;
+    private static RestClient rest;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.ofNodes(3).heap("512m").start();
+        rest = cluster.rest(0);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void anOrdinaryMappingIsTakenAndSurvivesABackup(@TempDir Path dir) throws IOException {
+        put("/usual", """
+                {'aliases': {}, 'settings': {'index': {'codec': 'best_compression', 'max_result_window': 50000}},
+                 'mappings': {'_meta': {'owner': 'ops'}, 'properties': {
+                  'city': {'type': 'text', 'norms': false, 'fields': {'keyword': {'type': 'keyword', 'ignore_above': 6}}},
+                  'price': {'type': 'scaled_float', 'scaling_factor': 100}, 'n': {'type': 'short', 'null_value': 0},
+                  'at': {'type': 'date', 'format': 'dd.MM.yyyy'}, 'raw': {'type': 'object', 'enabled': false},
+                  'tags': {'type': 'keyword', 'meta': {'array': 'true'}}}}}""").require();
+        put(
+                        "/usual/_doc/1?routing=r",
+                        "{'city': 'Oslo', 'price': '1.236', 'n': '5', 'at': '02.01.2024', 'tags': 7, 'old': 1}")
+                .require();
+        put("/usual/_doc/2", "{'city': 'New York', 'n': null, 'raw': [1, {}], 'tags': ['a', 'b']}")
+                .require();
+        put("/usual/_mapping", "{'dynamic': 'strict'}").require();
+        assertThat(put("/usual/_doc/3", "{'other': 1}").body()).contains("strict_dynamic_mapping_exception");
+        assertThat(post("/usual/_update/2", "{'doc': {'other': 1}}").status()).isEqualTo(400);
+        post("/usual/_update/1", "{'doc': {'n': 6.5}}").require();
+        String expected =
+                "[['Oslo','Oslo',1.24,6,'2024-01-02T00:00:00',['7']],['New York',null,null,0,null,['a','b']]]";
+        String all =
+                "SELECT city, \"city.keyword\", price, n, to_char(at, 'YYYY-MM-DD\"T\"HH24:MI:SS'), tags FROM usual ORDER BY _id";
+        assertThat(rows(all)).isEqualTo(expected);
+
+        assertThat(
+                        rows(
+                                "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'usual'::regclass AND attname IN ('n', 'tags') ORDER BY attnum"))
+                .isEqualTo("[['smallint'],['text[]']]");
+        assertThat(
+                        rows(
+                                "SELECT data_type FROM information_schema.columns WHERE table_name = 'usual' AND column_name IN ('n', 'tags') ORDER BY 1"))
+                .isEqualTo("[['ARRAY'],['smallint']]");
+
+        JsonNode mapping = rest.get("/usual/_mapping").require();
+        tool("backup", dir.resolve("b").toString(), "usual");
+        rest.delete("/usual").require();
+        tool("restore", dir.resolve("b").toString());
+        assertThat(rest.get("/usual/_mapping").require()).isEqualTo(mapping);
+        assertThat(rows(all)).isEqualTo(expected);
+    }
+
+    @Test
+    void writersThatRaceToMapAFieldAgreeOnOneType() {
+        put("/racing", "{'settings': {'number_of_shards': 6, 'number_of_groups': 3}, 'mappings': {'dynamic': true}}")
+                .require();
+        int fields = 12;
+        String[] values = {"7", "'seven'", "{'x': 7}"};
+        AtomicInteger[] accepted =
+                IntStream.range(0, fields).mapToObj(_ -> new AtomicInteger()).toArray(AtomicInteger[]::new);
+        for (int field = 0; field < fields; field++) {
+            int f = field;
+            Threads.runAll(IntStream.range(0, 6)
+                    .<Runnable>mapToObj(writer -> () -> {
+                        String source = "{'f%d': %s}".formatted(f, values[(writer + f) % 3]);
+                        int status = cluster.rest(writer / 2)
+                                .post("/racing/_doc", quoted(source))
+                                .status();
+                        assertThat(status).isIn(201, 400);
+                        accepted[f].addAndGet(status == 201 ? 1 : 0);
+                    })
+                    .toList());
+        }
+        JsonNode mapped = rest.get("/racing/_mapping").require().at("/racing/mappings/properties");
+        for (int f = 0; f < fields; f++) {
+            String type = mapped.path("f" + f).path("type").asText("object");
+            assertThat(accepted[f]).hasValue(type.equals("text") ? 4 : 2);
+            String column = "f" + f
+                    + Map.of("text", ".keyword", "object", ".x", "long", "").get(type);
+            assertThat(rows("SELECT count(\"%s\") FROM racing".formatted(column)))
+                    .isEqualTo("[[" + accepted[f] + "]]");
+        }
+    }
+
+    @Test
+    void versionsOutliveDeletesAndRestarts() {
+        put("/copy", "{}").require();
+        JsonNode reply = post("/copy/_bulk", """
+                {'index': {'_id': 'a', 'version': 5, 'version_type': 'external'}}
+                {'v': 5}
+                {'index': {'_id': 'a', 'version': 5, 'version_type': 'external'}}
+                {'v': 'again'}
+                {'index': {'_id': 'a', 'version': 5, 'version_type': 'external_gte'}}
+                {'v': 'equal'}
+                {'delete': {'_id': 'a', 'version': 4, 'version_type': 'external'}}
+                {'delete': {'_id': 'early', 'version': 9223372036854775807, 'version_type': 'external'}}
+                {'update': {'_id': 'a', 'version': 6, 'version_type': 'external'}}
+                {'doc': {}}
+                """).require();
+        assertThat(reply.findValues("status")).map(JsonNode::asInt).containsExactly(201, 409, 200, 409, 404, 400);
+        cluster.killAll();
+        cluster.wipeDisk(2);
+        cluster.startAll();
+        cluster.awaitGreen();
+        assertThat(put("/copy/_doc/early?version=8&version_type=external", "{}").status())
+                .isEqualTo(409);
+        assertThat(put("/copy/_doc/a?version=4&version_type=external_gte", "{}").status())
+                .isEqualTo(409);
+        JsonNode docs = post("/_mget", """
+                {'docs': [{'_index': 'copy', '_id': 'a'}, {'_index': 'copy', '_id': 'early'}, {'_index': 'none', '_id': 1}]}""").require().get("docs");
+        assertThat(docs.at("/0/_version").asInt()).isEqualTo(5);
+        assertThat(docs.at("/0/_source/v").asText()).isEqualTo("equal");
+        assertThat(docs.at("/1/found").asBoolean(true)).isFalse();
+        assertThat(docs.at("/2/error/type").asText()).isEqualTo("index_not_found_exception");
+        assertThat(post(
+                                "/copy/_mget",
+                                Json.write(Map.of("ids", IntStream.range(0, 50).toArray())))
+                        .require()
+                        .findValues("_id"))
+                .map(JsonNode::asInt)
+                .isEqualTo(IntStream.range(0, 50).boxed().toList());
+    }
+
+    @Test
+    void anAliasMovesAtOnceAndAsAWhole() {
+        put("/v1", "{'aliases': {'live': {}}}").require();
+        put("/v2", "{}").require();
+        assertThat(put("/live/_doc/one", "{}").require().get("_index").asText()).isEqualTo("v1");
+        put("/v2/_doc/two", "{}").require();
+        assertThat(rows("SELECT live._id FROM live JOIN v1 USING (_id)")).isEqualTo("[['one']]");
+        assertThat(rows("SELECT _id FROM live")).isEqualTo("[['one']]");
+        JsonNode mixed = post("/_bulk", """
+                {'index': {'_index': 'live', '_id': 'one'}}
+                {}
+                {'index': {'_index': 'v1', '_id': 'one'}}
+                {}
+                {'index': {'_index': 'live', '_id': 'one'}}
+                {}
+                """).require();
+        assertThat(mixed.findValuesAsText("_version")).containsExactly("2", "3", "4");
+        String swap =
+                "{'actions': [{'remove': {'index': 'v1', 'alias': 'live'}}, {'add': {'index': '%s', 'alias': 'live'}}]}";
+        assertThat(post("/_aliases", swap.formatted("v3")).status()).isEqualTo(404);
+        assertThat(rest.get("/_alias/live").require().has("v1")).isTrue();
+        post("/_aliases", swap.formatted("v2")).require();
+        assertThat(rows("SELECT _id FROM live")).isEqualTo("[['two']]");
+        assertThat(put("/live", "{}").status()).isEqualTo(400);
+
+        put("/v1/_alias/live", "").require();
+        assertThat(rest.sql("SELECT _id FROM live").body()).contains("0A000");
+        assertThat(put("/live/_doc/three", "{}").status()).isEqualTo(400);
+        assertThat(rest.get("/live/_count").require().get("count").asInt()).isEqualTo(2);
+        put("/v1/_alias/live", "{'is_write_index': true}").require();
+        assertThat(put("/live/_doc/three", "{}").require().get("_index").asText())
+                .isEqualTo("v1");
+        rest.delete("/v1").require();
+        assertThat(rows("SELECT _id FROM live")).isEqualTo("[['two']]");
+    }
+
+    @Test
+    void arraysAreColumnsAndJoinKeys() {
+        put("/posts", "{'settings': {'number_of_shards': 2}, 'mappings': {'dynamic': true}}")
+                .require();
+        put("/users", "{'mappings': {'properties': {'n': {'type': 'integer'}}}}")
+                .require();
+        put("/posts/_doc/p", "{'by': [1, 2, 2], 'lines': [{'sku': 'a b'}, {'sku': ['c']}]}")
+                .require();
+        put("/posts/_doc/q", "{'by': 2}").require();
+        put("/posts/_doc/r", "{'by': []}").require();
+        put("/posts/_doc/s", "{}").require();
+        for (int n = 1; n <= 3; n++) {
+            put("/users/_doc/" + n, "{'n': " + n + "}").require();
+        }
+        Map<String, String> answers = Map.of(
+                "SELECT by, \"lines.sku.keyword\" FROM posts ORDER BY by LIMIT 3",
+                        "[[[],null],[[1,2,2],['a b','c']],[[2],null]]",
+                "SELECT _id FROM posts WHERE by IS NULL OR by = '{2}' ORDER BY 1", "[['q'],['s']]",
+                "SELECT _id FROM posts WHERE by IN ('{2}', '{}') AND by > '{}'", "[['q']]",
+                "SELECT count(*) FROM posts a JOIN posts b ON a.by = b.by", "[[3]]",
+                "SELECT n, count(*) FROM posts, unnest(by) AS who JOIN users ON n = who GROUP BY 1 ORDER BY 1",
+                        "[[1,1],[2,3]]",
+                "SELECT n, count(*) FROM posts JOIN users ON n = ANY (by) GROUP BY 1 ORDER BY 1", "[[1,1],[2,2]]",
+                "SELECT n, count(by) FROM users LEFT JOIN posts ON n = ANY (by) GROUP BY 1 ORDER BY 1",
+                        "[[1,1],[2,2],[3,0]]",
+                "SELECT count(*) FROM posts LEFT JOIN users ON n = ANY (by)", "[[5]]",
+                "SELECT n FROM users WHERE NOT EXISTS (SELECT FROM posts WHERE n = ANY (by))", "[[3]]",
+                "SELECT count(*) FROM posts WHERE EXISTS (SELECT FROM users WHERE n = ANY (by))", "[[2]]");
+        answers.forEach((query, answer) -> assertThat(rows(query)).as(query).isEqualTo(answer));
+        String join = "SELECT sum(n) FROM posts JOIN users ON n = ANY (by)";
+        assertThat(rows("EXPLAIN " + join)).contains("unnest");
+        // Repeats are answered from a view, which follows the changes.
+        for (int i = 1; i <= 8; i++) {
+            put("/posts/_doc/more" + i, "{'by': [3, 3]}").require();
+            assertThat(rows(join)).isEqualTo("[[" + (5 + 3 * i) + "]]");
+        }
+    }
+
+    private static void tool(String... arguments) throws IOException {
+        String command = "%s %s --http %s --sql %s"
+                .formatted(
+                        Program.HOME.resolve("bin/cutline"),
+                        String.join(" ", arguments),
+                        cluster.node(0).http(),
+                        cluster.node(0).sql());
+        Program.run(Map.of(), command.split(" ", -1)).require();
+    }
+
+    private static RestClient.Response put(String path, String json) {
+        return rest.put(path, quoted(json));
+    }
+
+    private static RestClient.Response post(String path, String json) {
+        return rest.post(path, quoted(json));
+    }
+
+    private static String quoted(String json) {
+        return json.replace('\'', '"');
+    }
+
+    private static String rows(String query) {
+        return cluster.rest(1)
+                .post("/_sql", Json.write(Map.of("query", query, "freshness", "latest")))
+                .require()
+                .required("rows")
+                .toString()
+                .replace('"', '\'');
+    }
+}

@@ -1,0 +1,59 @@
+package io.cutline.acceptance.clients;
+
+import io.cutline.tools.client.RestClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+
+/** One OpenSearch node in a process of its own, from the jars that Maven fetches. It ends with this process at the latest. */
+record RealOpenSearch(Process process, String address) implements AutoCloseable {
+    private static final Path SOURCES = Program.HOME.resolve("acceptance/src/test/opensearch");
+    private static final Path JARS = Program.HOME.resolve("acceptance/target/opensearch");
+
+    static RealOpenSearch start(Path home) throws IOException, InterruptedException {
+        String pom = SOURCES.resolve("pom.xml").toString();
+        Program.run(
+                        Map.of(),
+                        "mvn",
+                        "-B",
+                        "-q",
+                        "-f",
+                        pom,
+                        "dependency:copy-dependencies",
+                        "-Dmdep.prependGroupId",
+                        "-DoutputDirectory=" + JARS)
+                .require();
+        Path log = home.resolve("output");
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx512m",
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        JARS + "/*",
+                        SOURCES.resolve("OpenSearch.java").toString(),
+                        home.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        Path ports = home.resolve("logs/http.ports");
+        long deadline = System.nanoTime() + Duration.ofMinutes(3).toNanos();
+        while (!Files.exists(ports)) {
+            if (process.waitFor(Duration.ofMillis(100)) || System.nanoTime() - deadline > 0) {
+                process.destroyForcibly();
+                throw new IllegalStateException("OpenSearch did not start: " + Files.readString(log));
+            }
+        }
+        return new RealOpenSearch(process, Files.readAllLines(ports).getFirst());
+    }
+
+    RestClient rest() {
+        return new RestClient(address);
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+}

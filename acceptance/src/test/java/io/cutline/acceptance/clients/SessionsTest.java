@@ -1,0 +1,114 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.harness.local.LocalCluster;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.postgresql.PGConnection;
+import org.postgresql.PGResultSetMetaData;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
+
+/** What cursors, savepoints and cancelling mean in a cluster that is being written to. */
+@ExtendWith(SharedCluster.class)
+class SessionsTest {
+    private static final String ENDLESS = "SELECT sum(a.n % (b.n + c.n + 7)) FROM parts a, parts b, parts c";
+
+    private final LocalCluster cluster;
+
+    SessionsTest(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Test
+    void aQueryIsFoundAndCancelledFromAnotherNode() throws SQLException {
+        try (Connection victim = cluster.connect(0);
+                Connection operator = cluster.connect(2)) {
+            String pid = first(victim, "SELECT pg_backend_pid()");
+            assertThat(pid)
+                    .isEqualTo(
+                            Integer.toString(victim.unwrap(PGConnection.class).getBackendPID()));
+            assertThat(first(operator, "SELECT pg_cancel_backend(" + pid + ")")).isEqualTo("f");
+
+            var outcome = CompletableFuture.supplyAsync(() -> first(victim, ENDLESS), Thread::startVirtualThread);
+            String listed = "FROM pg_stat_activity WHERE pid = " + pid;
+            while (!outcome.isDone()
+                    && first(operator, "SELECT count(*) " + listed).equals("0")) {
+                LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+            }
+            assertThat(first(operator, "SELECT node " + listed))
+                    .isEqualTo(cluster.node(0).name());
+            assertThat(first(operator, "SELECT pg_cancel_backend(pid) " + listed))
+                    .isEqualTo("t");
+            assertThat(outcome.join()).isEqualTo("57014");
+            assertThat(first(victim, "SELECT 1")).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void aCursorKeepsItsCutAndSoDoesATransactionThatRollsBackToASavepoint() throws SQLException {
+        cluster.rest(0).put("/growing", "{}").require();
+        String count = "SELECT count(*) FROM growing";
+        try (Connection cursor = cluster.connect(1);
+                Connection repeatable = cluster.connect(1)) {
+            first(cursor, "SET cutline.freshness = latest; DECLARE c CURSOR WITH HOLD FOR " + count);
+            first(repeatable, "SET cutline.freshness = latest; BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s");
+            assertThat(first(repeatable, count)).isEqualTo("0");
+            assertThat(first(repeatable, "SELECT 1 / 0")).isEqualTo("22012");
+            cluster.rest(0).put("/growing/_doc/1?refresh=wait_for", "{}").require();
+
+            first(repeatable, "ROLLBACK TO s");
+            assertThat(first(repeatable, count)).isEqualTo("0");
+            assertThat(first(cursor, count)).isEqualTo("1");
+            assertThat(first(cursor, "FETCH c")).isEqualTo("0");
+        }
+    }
+
+    @Test
+    void aDeclaredCursorThatIsLeftIdleIsCancelled() throws SQLException {
+        try (Connection connection = cluster.connect(1)) {
+            first(connection, "SET cutline.idle_cursor_timeout = 1");
+            String outcome = "";
+            for (int attempt = 0; attempt < 100 && outcome.isEmpty(); attempt++) {
+                first(connection, "CLOSE ALL; DECLARE c CURSOR WITH HOLD FOR SELECT n FROM parts");
+                LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+                outcome = first(connection, "MOVE ALL c");
+            }
+            assertThat(outcome).isEqualTo("57014");
+            assertThat(first(connection, "FETCH c")).isEqualTo("57014");
+        }
+    }
+
+    @Test
+    void aBinaryCursorSendsBinaryRowsToASimpleQuery() throws SQLException {
+        try (Connection connection = cluster.connect(1);
+                Statement statement = connection.createStatement()) {
+            connection.unwrap(BaseConnection.class).getQueryExecutor().setPreferQueryMode(PreferQueryMode.SIMPLE);
+            statement.execute("BEGIN; DECLARE c BINARY CURSOR FOR SELECT n FROM parts WHERE n = 258");
+            ResultSet rows = statement.executeQuery("FETCH c");
+            assertThat(rows.next()).isTrue();
+            assertThat(rows.getMetaData().unwrap(PGResultSetMetaData.class).getFormat(1))
+                    .isEqualTo(1);
+            assertThat(rows.getInt(1)).isEqualTo(258);
+        }
+    }
+
+    /** The first value, nothing, or a failure's SQLSTATE. */
+    private static String first(Connection connection, String sql) {
+        try (Statement statement = connection.createStatement()) {
+            return statement.execute(sql) && statement.getResultSet().next()
+                    ? statement.getResultSet().getString(1)
+                    : "";
+        } catch (SQLException e) {
+            return e.getSQLState();
+        }
+    }
+}

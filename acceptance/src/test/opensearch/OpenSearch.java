@@ -1,0 +1,40 @@
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.opensearch.Version;
+import org.opensearch.common.logging.LogConfigurator;
+import org.opensearch.common.settings.Settings;
+import org.opensearch.env.Environment;
+import org.opensearch.node.InternalSettingsPreparer;
+import org.opensearch.node.Node;
+import org.opensearch.plugins.PluginInfo;
+import org.opensearch.transport.Netty4ModulePlugin;
+
+/** Runs one node on loopback, in the folder given, until standard input ends. It writes its address to logs/http.ports there. */
+public final class OpenSearch {
+    public static void main(String[] arguments) throws Exception {
+        String netty = Netty4ModulePlugin.class.getName();
+        var http = new PluginInfo(netty, "HTTP", "1", Version.CURRENT, "21", netty, null, List.of(), false);
+        new Node(environmentIn(Path.of(arguments[0])), List.of(http), true) {}.start();
+        System.in.readAllBytes();
+        Runtime.getRuntime().halt(0);
+    }
+
+    private static Environment environmentIn(Path home) throws IOException {
+        Files.createDirectories(home.resolve("logs"));
+        Settings settings = Settings.builder()
+                .put("path.home", home)
+                .put("discovery.type", "single-node")
+                .put("network.host", "127.0.0.1")
+                .put("http.port", 0)
+                .put("transport.port", 0)
+                .put("node.portsfile", true)
+                .put("cluster.routing.allocation.disk.threshold_enabled", false)
+                .build();
+        LogConfigurator.configureWithoutConfig(settings);
+        Path config = Files.createDirectories(home.resolve("config"));
+        return InternalSettingsPreparer.prepareEnvironment(settings, Map.of(), config, () -> "source");
+    }
+}

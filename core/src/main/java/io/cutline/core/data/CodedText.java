@@ -1,0 +1,88 @@
+package io.cutline.core.data;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A column of text as codes in a dictionary of this node, so that equal codes are equal texts. No string is made until one is read.
+ *
+ * @param codes {@link TextDictionary#NONE} for NULL
+ * @param origins present for a join's keys, which travel on as the numbers that they came as
+ */
+public record CodedText(TextDictionary dictionary, int[] codes, Optional<Origins> origins) {
+    /** Longer text is never coded, so that spelling out a batch cannot take much memory. */
+    public static final int LONGEST = 256;
+
+    private static final int FEW_VALUES = 1024;
+    private static final int SHORT_VALUE = 64;
+
+    public CodedText(TextDictionary dictionary, int[] codes) {
+        this(dictionary, codes, Optional.empty());
+    }
+
+    /** Whether its dictionary is small enough to travel with it. */
+    public boolean hasFewValues() {
+        return dictionary.size() <= FEW_VALUES && dictionary.longest() <= SHORT_VALUE;
+    }
+
+    String get(int row) {
+        return codes[row] == TextDictionary.NONE ? null : dictionary.value(codes[row]);
+    }
+
+    Object[] spell() {
+        Object[] values = new Object[codes.length];
+        for (int row = 0; row < values.length; row++) {
+            values[row] = row > 0 && codes[row] == codes[row - 1] ? values[row - 1] : get(row);
+        }
+        return values;
+    }
+
+    CodedText gather(int[] rows, int count) {
+        return new CodedText(dictionary, pick(codes, rows, count), origins.flatMap(known -> known.gather(rows, count)));
+    }
+
+    /** Text that can travel only spelled out is counted as it would then be. */
+    long sizeInBytes() {
+        long perRow = origins.isPresent() ? 8 : hasFewValues() ? 4 : 52 + dictionary.longest();
+        return 64 + perRow * codes.length;
+    }
+
+    /** Empty if the parts have no dictionary in common, and too many values to make one. */
+    static Optional<CodedText> concat(List<CodedText> parts, int rows) {
+        TextDictionary first = parts.getFirst().dictionary;
+        boolean shared = parts.stream().allMatch(part -> part.dictionary.equals(first));
+        if (!shared && !parts.stream().allMatch(CodedText::hasFewValues)) {
+            return Optional.empty();
+        }
+        Vocabulary merged = new Vocabulary();
+        int[] codes = new int[rows];
+        int offset = 0;
+        for (CodedText part : parts) {
+            if (shared) {
+                System.arraycopy(part.codes, 0, codes, offset, part.codes.length);
+            } else {
+                merged.recode(part, codes, offset);
+            }
+            offset += part.codes.length;
+        }
+        boolean numbered = shared && parts.stream().allMatch(part -> part.origins.isPresent());
+        return Optional.of(new CodedText(
+                shared ? first : merged,
+                codes,
+                numbered
+                        ? Optional.of(Origins.concat(
+                                parts.stream()
+                                        .map(part -> part.origins.orElseThrow())
+                                        .toList(),
+                                rows))
+                        : Optional.empty()));
+    }
+
+    static int[] pick(int[] values, int[] rows, int count) {
+        int[] picked = new int[count];
+        for (int i = 0; i < count; i++) {
+            picked[i] = rows[i] < 0 ? TextDictionary.NONE : values[rows[i]];
+        }
+        return picked;
+    }
+}

@@ -1,0 +1,34 @@
+package io.cutline.core.data;
+
+import io.cutline.core.wire.Tag;
+
+/** What a mapping may say of a field beside its type. Each changes which value a source gives, so none can be changed later. */
+public enum FieldOption {
+    /**
+     * Takes a value of another kind, such as "5" for a number. A field that was mapped before this option existed lacks it, so
+     * that a replay of the log refuses the same writes as its first run did.
+     */
+    @Tag(0)
+    COERCE,
+    /** The column is an array, and a lone value is an array of one. */
+    @Tag(1)
+    ARRAY,
+    /** Its value is read from the field whose name is its own without the last step. */
+    @Tag(2)
+    SUB_FIELD,
+    /** Text of more characters than this is NULL. */
+    @Tag(3)
+    IGNORE_ABOVE,
+    /** A string, number or boolean that does not fit is NULL, and is not refused. */
+    @Tag(4)
+    IGNORE_MALFORMED,
+    /** The formats of a date, with {@code ||} between them. */
+    @Tag(5)
+    FORMAT,
+    /** As JSON, what stands for an explicit null. */
+    @Tag(6)
+    NULL_VALUE,
+    /** A number is rounded to a multiple of one over this. */
+    @Tag(7)
+    SCALING_FACTOR
+}

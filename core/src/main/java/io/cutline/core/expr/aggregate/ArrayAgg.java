@@ -1,0 +1,187 @@
+package io.cutline.core.expr.aggregate;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.SqlArray;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.data.VectorBuilder;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.RowOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IntroSorter;
+
+/** {@code array_agg}. It keeps the rows as they come, and parts them by group at the end. A state is an array for each argument. */
+final class ArrayAgg implements Accumulator {
+    /** The rows are held as they came, then by group, and then in order. */
+    private static final int COPIES = 3;
+
+    private static final int BYTES_PER_ARRAY = 160;
+    private static final int COMPARISONS_PER_CHECKPOINT = 1 << 14;
+
+    /** Some rows, and either the group of each or one group for them all. */
+    private record Piece(Batch rows, int[] groups) {
+        int group(int row) {
+            return groups[Math.min(row, groups.length - 1)];
+        }
+    }
+
+    private final AggregateCall call;
+    private final List<Type> types;
+    private final List<Piece> pieces = new ArrayList<>();
+    private long pieceBytes;
+    private int knownGroups;
+
+    /** @param types those of the arguments */
+    ArrayAgg(AggregateCall call, List<Type> types) {
+        this.call = call;
+        this.types = types;
+    }
+
+    @Override
+    public void add(Batch input, int[] groups, int groupCount) {
+        knownGroups = groupCount;
+        int[] rows = IntStream.range(0, input.rows())
+                .filter(row -> groups[row] >= 0
+                        && (call.filter() < 0 || ((LongVector) input.column(call.filter())).values()[row] != 0))
+                .toArray();
+        if (rows.length > 0) {
+            Batch args = new Batch(
+                    input.rows(), call.args().stream().map(input::column).toList());
+            keep(
+                    args.gather(rows, rows.length),
+                    IntStream.of(rows).map(row -> groups[row]).toArray());
+        }
+    }
+
+    @Override
+    public void merge(List<Vector> state, int[] groups, int groupCount) {
+        knownGroups = groupCount;
+        for (int row = 0; row < state.getFirst().size(); row++) {
+            if (groups[row] >= 0 && state.getFirst().get(row) instanceof SqlArray first) {
+                List<Vector> columns = new ArrayList<>();
+                for (Vector arrays : state) {
+                    columns.add(((SqlArray) arrays.get(row)).elements());
+                }
+                keep(new Batch(first.size(), columns), new int[] {groups[row]});
+            }
+        }
+    }
+
+    private void keep(Batch rows, int[] groups) {
+        pieces.add(new Piece(rows, groups));
+        // The copies share their texts.
+        pieceBytes += rows.sizeInBytes()
+                + (COPIES - 1) * 9L * types.size() * rows.rows()
+                + 8L * rows.rows()
+                + BYTES_PER_ARRAY;
+    }
+
+    @Override
+    public List<Type> stateTypes() {
+        return types.stream().map(Type::array).toList();
+    }
+
+    @Override
+    public List<Vector> state(int groupCount) {
+        int[] sizes = new int[groupCount];
+        for (Piece piece : pieces) {
+            for (int row = 0; row < piece.rows.rows(); row++) {
+                sizes[piece.group(row)]++;
+            }
+        }
+        return IntStream.range(0, types.size())
+                .mapToObj(column -> byGroup(column, sizes))
+                .toList();
+    }
+
+    private Vector byGroup(int column, int[] sizes) {
+        VectorBuilder[] builders = new VectorBuilder[sizes.length];
+        Arrays.setAll(builders, group -> sizes[group] == 0 ? null : new VectorBuilder(types.get(column), sizes[group]));
+        for (Piece piece : pieces) {
+            Vector values = piece.rows.column(column);
+            for (int row = 0; row < values.size(); row++) {
+                builders[piece.group(row)].addFrom(values, row);
+            }
+        }
+        Object[] arrays = new Object[sizes.length];
+        Arrays.setAll(arrays, group -> builders[group] == null ? null : new SqlArray(builders[group].build()));
+        return new ObjectVector(types.get(column).array(), arrays);
+    }
+
+    @Override
+    public Vector result(int groupCount) {
+        return result(groupCount, () -> {});
+    }
+
+    @Override
+    public Vector result(int groupCount, Runnable checkpoint) {
+        List<Vector> state = state(groupCount);
+        Object[] arrays = ((ObjectVector) state.getFirst()).values();
+        Ordering ordering = new Ordering(new RowOrder(call.order()), checkpoint);
+        for (int group = 0; group < groupCount && !call.order().isEmpty(); group++) {
+            if (arrays[group] instanceof SqlArray values && values.size() > 1) {
+                List<Vector> columns = new ArrayList<>();
+                for (Vector column : state) {
+                    columns.add(((SqlArray) column.get(group)).elements());
+                }
+                arrays[group] = new SqlArray(
+                        values.elements().gather(ordering.of(new Batch(values.size(), columns)), values.size()));
+            }
+        }
+        return state.getFirst();
+    }
+
+    @Override
+    public long sizeInBytes() {
+        return pieceBytes + (long) BYTES_PER_ARRAY * types.size() * knownGroups;
+    }
+
+    /** Tied rows stay as they came, so that two calls with one order agree. */
+    private static final class Ordering extends IntroSorter {
+        private final RowOrder order;
+        private final Runnable checkpoint;
+        private Batch rows;
+        private int[] positions;
+        private int pivot;
+        private int comparisons;
+
+        Ordering(RowOrder order, Runnable checkpoint) {
+            this.order = order;
+            this.checkpoint = checkpoint;
+        }
+
+        /** The positions of the rows, in order. */
+        int[] of(Batch unordered) {
+            rows = unordered;
+            positions = IntStream.range(0, rows.rows()).toArray();
+            sort(0, positions.length);
+            return positions;
+        }
+
+        @Override
+        protected void setPivot(int i) {
+            pivot = positions[i];
+        }
+
+        @Override
+        protected int comparePivot(int j) {
+            if (++comparisons % COMPARISONS_PER_CHECKPOINT == 0) {
+                checkpoint.run();
+            }
+            int byKeys = order.compare(rows, pivot, rows, positions[j]);
+            return byKeys != 0 ? byKeys : pivot - positions[j];
+        }
+
+        @Override
+        protected void swap(int i, int j) {
+            int held = positions[i];
+            positions[i] = positions[j];
+            positions[j] = held;
+        }
+    }
+}

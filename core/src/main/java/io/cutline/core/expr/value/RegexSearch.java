@@ -1,0 +1,158 @@
+package io.cutline.core.expr.value;
+
+import com.google.re2j.Matcher;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.SqlArray;
+import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/** A compiled regular expression, and what the {@code regexp_} functions make of its matches. Places count from 1. */
+public final class RegexSearch {
+    /** A compiled instruction, and a thread of the matcher with two places for each group. */
+    private static final long BYTES_PER_INSTRUCTION = 400;
+
+    private static final long BYTES_PER_GROUP = 16;
+
+    private final BiFunction<String, LongConsumer, Matcher> matchers;
+
+    RegexSearch(BiFunction<String, LongConsumer, Matcher> matchers) {
+        this.matchers = matchers;
+    }
+
+    /** The most that compiling and running a pattern takes. */
+    public static long sizeInBytes(String pattern) {
+        return Regex.size(pattern)
+                * (BYTES_PER_INSTRUCTION
+                        + BYTES_PER_GROUP
+                                * pattern.chars().filter(c -> c == '(').count());
+    }
+
+    /** @param mayBeGlobal whether the function takes the flag {@code g} */
+    public static RegexSearch compile(String pattern, String flags, boolean mayBeGlobal) {
+        flags.chars().forEach(flag -> {
+            if ("bemnpqwx".indexOf(flag) >= 0) {
+                throw ErrorCode.UNSUPPORTED.error(
+                        "the regular expression option \"", (char) flag, "\" is not supported");
+            } else if ("cist".indexOf(flag) < 0 && !(flag == 'g' && mayBeGlobal)) {
+                throw ErrorCode.BAD_REQUEST.error("invalid regular expression option: \"", (char) flag, "\"");
+            }
+        });
+        return Regex.search(pattern, flags.lastIndexOf('i') > flags.lastIndexOf('c'));
+    }
+
+    public Matches in(String text, long start, ValueBudget budget) {
+        return new Matches(text, start, budget);
+    }
+
+    /** The matches in one text, which do not overlap. */
+    public final class Matches {
+        private final String text;
+        private final Matcher matcher;
+        private final ValueBudget budget;
+        private int from;
+
+        private Matches(String text, long start, ValueBudget budget) {
+            this.text = text;
+            this.budget = budget;
+            matcher = matchers.apply(text, budget::spend);
+            from = start == 1
+                    ? 0
+                    : start - 1 > Strings.length(text)
+                            ? text.length() + 1
+                            : text.offsetByCodePoints(0, (int) start - 1);
+        }
+
+        public boolean next() {
+            if (from > text.length() || !matcher.find(from)) {
+                from = text.length() + 1;
+                return false;
+            }
+            from = matcher.end();
+            if (from == matcher.start()) {
+                from += from < text.length() ? Character.charCount(text.codePointAt(from)) : 1;
+            }
+            return true;
+        }
+
+        /** Goes on by so many matches, and says whether the last of those has this group. A pattern with none is its own first. */
+        public boolean skipTo(long number, long group) {
+            for (long seen = 0; seen < number; seen++) {
+                if (!next()) {
+                    return false;
+                }
+            }
+            return group <= Math.max(1, matcher.groupCount()) && matcher.start(index(group)) >= 0;
+        }
+
+        private int index(long group) {
+            return (int) Math.min(group, matcher.groupCount());
+        }
+
+        public String group(long group) {
+            return matcher.group(index(group));
+        }
+
+        /** Of a group's first character, or of the one after its last. */
+        public long place(long group, boolean after) {
+            return 1L + text.codePointCount(0, after ? matcher.end(index(group)) : matcher.start(index(group)));
+        }
+
+        /** The groups of this match, or the match itself if the pattern has none. */
+        public SqlArray groups() {
+            TextArray groups = new TextArray(budget);
+            IntStream.rangeClosed(index(1), matcher.groupCount()).forEach(group -> groups.add(matcher.group(group)));
+            return groups.build();
+        }
+
+        /** An empty match splits nothing at either end of the text, nor straight after another match. */
+        public SqlArray split() {
+            TextArray pieces = new TextArray(budget);
+            int start = 0;
+            while (next()) {
+                if (matcher.start() < text.length() && matcher.end() > start) {
+                    pieces.add(text.substring(start, matcher.start()));
+                    start = matcher.end();
+                }
+            }
+            pieces.add(text.substring(start));
+            return pieces.build();
+        }
+
+        /** @param number of the match to replace, or 0 for all */
+        public String replace(long number, String replacement) {
+            StringBuilder result = new StringBuilder();
+            int copied = 0;
+            for (long seen = 1; (number == 0 || seen <= number) && next(); seen++) {
+                if (seen >= number) {
+                    append(result, text, copied, matcher.start());
+                    substitute(result, replacement);
+                    copied = matcher.end();
+                }
+            }
+            append(result, text, copied, text.length());
+            return result.toString();
+        }
+
+        private void substitute(StringBuilder result, String replacement) {
+            budget.spend(replacement.length());
+            for (int i = 0; i < replacement.length(); i++) {
+                char escaped =
+                        replacement.charAt(i) == '\\' && i + 1 < replacement.length() ? replacement.charAt(i + 1) : ' ';
+                int group = "&123456789".indexOf(escaped);
+                if (group < 0) {
+                    append(result, replacement, i, i + 1);
+                } else if (group <= matcher.groupCount() && matcher.start(group) >= 0) {
+                    append(result, text, matcher.start(group), matcher.end(group));
+                }
+                i += group >= 0 || escaped == '\\' ? 1 : 0;
+            }
+        }
+
+        private void append(StringBuilder result, String source, int start, int end) {
+            Strings.checkGrowth((long) result.length() - text.length());
+            budget.cover(ValueBudget.BYTES_PER_BUILT_CHAR * ((long) result.length() + end - start));
+            result.append(source, start, end);
+        }
+    }
+}

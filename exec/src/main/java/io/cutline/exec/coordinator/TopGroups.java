@@ -1,0 +1,263 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.DoubleVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.memory.Memory;
+import io.cutline.exec.operator.BuildSide;
+import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.JoinTable;
+import io.cutline.exec.operator.RowCollector;
+import io.cutline.exec.operator.Sink;
+import io.cutline.plan.logical.Plan;
+import io.cutline.plan.physical.BuildKey;
+import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.Step;
+import io.cutline.plan.physical.Step.Aggregate.Phase;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The first groups of a join, by a sum or count in falling order, where each group belongs to one key. Workers need not send every
+ * group. They send their largest partial sums and a bound on the rest, which bounds each key's total from above. The keys with the
+ * highest bounds are then joined exactly. If enough of their groups lie strictly above every other key's bound, no other can matter.
+ *
+ * <p>This is Cao and Wang's threshold method. A negative partial sum counts as 0, and a NULL that sorts first as infinite.
+ */
+final class TopGroups {
+    /** With fewer keys, all the groups cost less than a second round. */
+    private static final int MANY_KEYS = 20_000;
+
+    private static final int MOST_KEPT = 1000;
+    private static final int SPARE_GROUPS = 64;
+    private static final int GROUPS_PER_KEPT = 4;
+
+    /** A key that several of the table's rows have counts several times. While those are this rare, they are all candidates. */
+    private static final int KEYS_PER_REPEATED = 32;
+
+    /** Far more than the rounding of the bounds can add up to. */
+    private static final double MARGIN = 1 + 1e-6;
+
+    private final PhysicalPlan plan;
+    private final Pipeline pipeline;
+    private final Pipeline.Scan scan;
+    private final int probeAt;
+    private final int sortAt;
+    private final Step.Probe probe;
+    private final Step.Sort sort;
+
+    /** The key, and then what the call reads, over the join's input. */
+    private final List<Expr> inputs;
+
+    private final AggregateCall call;
+
+    /** @param others the highest bound of any key that is not among them, if the table has it once */
+    private record Candidates(Batch keys, double others) {}
+
+    private TopGroups(
+            PhysicalPlan plan, Pipeline pipeline, int probeAt, int sortAt, List<Expr> inputs, AggregateCall call) {
+        this.plan = plan;
+        this.pipeline = pipeline;
+        this.probeAt = probeAt;
+        this.sortAt = sortAt;
+        this.inputs = inputs;
+        this.call = call;
+        scan = (Pipeline.Scan) pipeline.source();
+        probe = (Step.Probe) pipeline.steps().get(probeAt);
+        sort = (Step.Sort) pipeline.steps().get(sortAt);
+    }
+
+    /**
+     * Empty unless the pipeline is a scan, an inner join, an aggregate and a sort of that kind, with only projections between them.
+     *
+     * @param always whether to use it however few the keys
+     */
+    static Optional<TopGroups> of(PhysicalPlan plan, Pipeline pipeline, boolean always) {
+        List<Step> steps = pipeline.steps();
+        int probeAt = (int) steps.stream()
+                .takeWhile(step -> step instanceof Step.Filter || step instanceof Step.Project)
+                .count();
+        int aggregateAt = afterProjection(steps, probeAt + 1);
+        int sortAt = afterProjection(steps, aggregateAt + 1);
+        if (!(pipeline.source() instanceof Pipeline.Scan
+                && sortAt < steps.size()
+                && steps.get(probeAt) instanceof Step.Probe probe
+                && steps.get(aggregateAt) instanceof Step.Aggregate aggregate
+                && steps.get(sortAt) instanceof Step.Sort sort
+                && probe.kind() == Plan.Join.Kind.INNER
+                && probe.keys().size() == 1
+                && probe.residual().equals(Expr.TRUE)
+                && aggregate.phase() == Phase.WHOLE
+                && sort.keep() <= MOST_KEPT
+                && !sort.keys().isEmpty()
+                && sort.keys().getFirst().descending()
+                && valueBefore(
+                                steps,
+                                sortAt,
+                                sort.types(),
+                                sort.keys().getFirst().column())
+                        instanceof Ref first
+                && first.index() >= aggregate.groupBy().size())) {
+            return Optional.empty();
+        }
+        PhysicalPlan.Table table = plan.tables().get(probe.table());
+        AggregateCall call =
+                aggregate.calls().get(first.index() - aggregate.groupBy().size());
+        IntFunction<Expr> values = column -> valueBefore(steps, aggregateAt, aggregate.types(), column);
+        int inputStart = probe.tableIsLeft() ? table.types().size() : 0;
+        int inputKey = inputStart + probe.keys().getFirst();
+        int tableKey = (probe.tableIsLeft() ? 0 : probe.types().size())
+                + table.keys().getFirst().column();
+        IntPredicate isInput = column ->
+                column >= inputStart && column < inputStart + probe.types().size();
+        List<Expr> groups = aggregate.groupBy().stream().map(values::apply).toList();
+        List<Expr> read = call.columns().stream().map(values::apply).toList();
+        boolean possible = isWholeSum(call, aggregate.types())
+                && !table.keys().getFirst().nullsMatch()
+                && groups.stream()
+                        .anyMatch(group ->
+                                group instanceof Ref ref && (ref.index() == inputKey || ref.index() == tableKey))
+                // A part of a key's rows could sum to more than all of them do.
+                && groups.stream()
+                        .flatMapToInt(group -> Exprs.columns(group).stream())
+                        .allMatch(column -> column == inputKey || !isInput.test(column))
+                && read.stream()
+                        .allMatch(value -> !Exprs.canFail(value)
+                                && Exprs.columns(value).stream().allMatch(isInput));
+        if (!possible || !(always || table.expectedRows() >= MANY_KEYS)) {
+            return Optional.empty();
+        }
+        List<Expr> inputs = new ArrayList<>(
+                List.of(new Ref(inputKey - inputStart, probe.types().get(inputKey - inputStart))));
+        AggregateCall moved = call.moved(column -> {
+            inputs.add(Exprs.remap(values.apply(column), at -> at - inputStart));
+            return inputs.size() - 1;
+        });
+        return Optional.of(new TopGroups(plan, pipeline, probeAt, sortAt, inputs, moved));
+    }
+
+    private static int afterProjection(List<Step> steps, int at) {
+        return at < steps.size() && steps.get(at) instanceof Step.Project ? at + 1 : at;
+    }
+
+    /** A column of a step's input, over the columns before the projection in front of it, if there is one. */
+    private static Expr valueBefore(List<Step> steps, int at, List<Type> types, int column) {
+        return steps.get(at - 1) instanceof Step.Project project
+                ? project.columns().get(column)
+                : new Ref(column, types.get(column));
+    }
+
+    private static boolean isWholeSum(AggregateCall call, List<Type> types) {
+        return !call.distinct()
+                && !call.merges()
+                && (call.kind() == AggregateCall.Kind.COUNT
+                        || (call.kind() == AggregateCall.Kind.SUM
+                                && types.get(call.args().getFirst()).isInteger()));
+    }
+
+    /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */
+    boolean answer(Scans scans, Context outer, Sink out) {
+        if (!(outer.tables().apply(probe.table()) instanceof JoinTable table) || !table.mayMatch()) {
+            return false;
+        }
+        Context context = outer.part();
+        try (Memory held = context.memory()) {
+            Candidates candidates = candidates(scans, context, scans.maxTerms(scan));
+            IntSummaryStatistics repeats = table.rowsOfRepeatedKeys().summaryStatistics();
+            boolean withRepeated = repeats.getCount() <= table.keyCount() / KEYS_PER_REPEATED;
+            double bound = candidates.others * (withRepeated ? 1 : repeats.getMax()) * MARGIN;
+            JoinTable few = JoinTable.of(
+                    table.rowsWith(
+                            JoinTable.of(candidates.keys, List.of(new BuildKey(0, false)), context.part()),
+                            withRepeated),
+                    plan.tables().get(probe.table()).keys(),
+                    context.part());
+            RowCollector best = new RowCollector(held);
+            if (Double.isFinite(bound) && few.mayMatch()) {
+                IntFunction<BuildSide> tables =
+                        number -> number == probe.table() ? few : outer.tables().apply(number);
+                run(
+                        scans,
+                        pipeline.steps().subList(0, sortAt + 1),
+                        new Context(held, context.checkpoint(), tables, context.spill()),
+                        best);
+            }
+            Batch rows = best.drain(sort.types());
+            boolean proved = rows.rows() == sort.keep()
+                    && isAbove(rows.column(sort.keys().getFirst().column()).get(rows.rows() - 1), bound);
+            scans.note(String.format(
+                    Locale.ROOT,
+                    "Top groups: %,d of %,d keys were joined, and %s",
+                    few.keyCount(),
+                    table.keyCount(),
+                    proved ? "the bounds ruled out the rest" : "then all, since the bounds did not rule out the rest"));
+            if (proved) {
+                Sink rest = outer.open(
+                        pipeline.steps().subList(sortAt + 1, pipeline.steps().size()), out);
+                outer.emit(rows, rest);
+                rest.finish();
+            }
+            return proved;
+        }
+    }
+
+    private boolean isAbove(Object sum, double bound) {
+        return sum == null ? sort.keys().getFirst().nullsFirst() : ((Number) sum).doubleValue() > bound;
+    }
+
+    private Candidates candidates(Scans scans, Context context, int cap) {
+        List<Type> types = inputs.stream().map(Expr::type).toList();
+        List<Type> bounds = List.of(types.getFirst(), Type.INTEGER, Type.DOUBLE);
+        int keep = scans.isForced() ? (int) sort.keep() + 2 : SPARE_GROUPS + GROUPS_PER_KEPT * (int) sort.keep();
+        List<Step> steps = new ArrayList<>(pipeline.steps().subList(0, probeAt));
+        steps.add(new Step.Project(inputs));
+        steps.add(new Step.LargestGroups(
+                new Step.Aggregate(Phase.PARTIAL, types, List.of(0), List.of(call)),
+                keep,
+                sort.keys().getFirst().nullsFirst(),
+                cap,
+                false));
+        steps.add(new Step.Aggregate(
+                Phase.WHOLE,
+                bounds,
+                List.of(0, 1),
+                List.of(new AggregateCall(AggregateCall.Kind.SUM, Type.DOUBLE, List.of(2), false, -1))));
+        RowCollector collected = new RowCollector(context.memory());
+        run(scans, steps, context, collected);
+        Batch rows = collected.drain(bounds);
+        double[] sums = ((DoubleVector) rows.column(2)).values();
+        double thresholds = IntStream.range(0, rows.rows())
+                .filter(rows.column(0)::isNull)
+                .mapToDouble(row -> sums[row])
+                .max()
+                .orElse(0);
+        int[] reported = IntStream.range(0, rows.rows())
+                .filter(row -> !rows.column(0).isNull(row))
+                .boxed()
+                .sorted(Comparator.comparingDouble(row -> -sums[row]))
+                .mapToInt(row -> row)
+                .toArray();
+        int count = Math.min(reported.length, GROUPS_PER_KEPT * keep);
+        return new Candidates(
+                new Batch(count, List.of(rows.column(0).gather(reported, count))),
+                thresholds + (count < reported.length ? sums[reported[count]] : 0));
+    }
+
+    /** As a scan of its own, since reports know scans by identity. */
+    private void run(Scans scans, List<Step> steps, Context context, Sink out) {
+        var own = new Pipeline.Scan(scan.index(), scan.spec(), scan.keys(), scan.estimate(), scan.extent());
+        scans.run(own, List.of(), steps, context, Scans.Reader.PLAIN, out);
+    }
+}

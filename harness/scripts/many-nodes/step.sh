@@ -1,0 +1,189 @@
+#!/usr/bin/env bash
+# One machine's part in a benchmark on many. Nobody talks to a server while it is timed, since on one core that alone
+# shows in the p99: each samples its own CPU, and brings on its own faults by the wall clock. See docs/benchmark.md.
+#
+# Usage: step.sh SETTINGS STEP
+#
+#   start N        on the N-th server, from 0: starts its node
+#   load           on the client: founds the cluster, makes the indices and fills them
+#   faults N TIME  on the N-th server: waits for its faults in the run that begins at TIME, in seconds since 1970
+#   bench TIME     on the client: that run, and then the checks
+#   collect        on a server: leaves its CPU, its faults and the notable lines of its log in $results, for report.py
+#
+# Or, for data that one client could neither load nor check, the whole of a run without faults (full-size.sh):
+#
+#   serve N        on the N-th server: starts its node, loads its shards, and at the end checks a part of the answers
+#   drive [STAGE]  on the client: all the stages, or those that are named
+#
+# SETTINGS is a shell file, the same on all machines. It must set the first three of these, and may set the rest.
+set -euo pipefail
+
+hosts=()             # the servers
+work=                # a folder for the node's data and log
+results=             # and one for what is kept
+zones=3              # the servers take turns among so many
+coordinators=0       # clients connect to so many servers, those after the seeds; 0 is all
+empty=0              # the first so many servers hold no data
+load_options=()      # for `bench --load-only`, such as --groups
+bench_options=()     # for the run, such as --join-rate
+checks=(--check-writes --check-all --check-seconds 10)
+ramp=0 warmup=30     # seconds; the first is part of the second
+healthy=60           # timed seconds before the first fault
+faults=()            # in turn, of kill, pause, assembler, zone, and return, which starts the killed again
+turn=45 pause=20     # seconds from one fault to the next, and of a pause
+zone_victims=10
+transport_port=9440 http_port=9240 sql_port=5440
+. "$(dirname "$0")/full-size.sh"
+. "$1"
+shift
+
+cutline=$(cd "$(dirname "$0")/../../.." && pwd)/bin/cutline
+count=${#hosts[@]}
+seeds=$((count < 5 ? count : 5))
+if [ "$coordinators" = 0 ]; then fronts=("${hosts[@]}"); else fronts=("${hosts[@]:seeds:coordinators}"); fi
+mkdir -p "$work" "$results"
+
+# addresses PORT HOST...
+addresses() {
+  local port=$1 list
+  shift
+  list=$(printf "%s:$port," "$@")
+  echo "${list%,}"
+}
+
+sleep_until() {
+  local left=$(($1 * 1000 - $(date +%s%3N)))
+  if ((left > 0)); then sleep "$((left / 1000)).$(printf %03d $((left % 1000)))"; fi
+}
+
+start_node() {
+  local options=(--name "${hosts[$1]}" --zone "zone$(($1 % zones))" --data "$work/data" --insecure --bind 0.0.0.0
+    --advertise "${hosts[$1]}" --seeds "$(addresses "$transport_port" "${hosts[@]:0:seeds}")"
+    --transport-port "$transport_port" --http-port "$http_port" --sql-port "$sql_port")
+  if (($1 < empty)); then options+=(--no-data); fi
+  if [[ " ${fronts[*]} " != *" ${hosts[$1]} "* ]]; then options+=(--no-queries); fi
+  "$cutline" node "${options[@]}" >> "$work/node.log" 2>&1 < /dev/null &
+  echo $! > "$work/pid"
+}
+
+# Every five seconds, and without starting a process: the time, the machine's busy and stolen ticks and all of them, and the node's.
+sample_cpu() {
+  local user nice system idle io irq softirq steal pid process
+  exec 3<> <(:)
+  while [ -e "$work/pid" ]; do
+    read -r _ user nice system idle io irq softirq steal _ < /proc/stat
+    read -r pid < "$work/pid" && read -ra process < "/proc/$pid/stat" || process=()
+    local busy=$((user + nice + system + irq + softirq))
+    echo "$EPOCHSECONDS $busy $steal $((busy + idle + io + steal)) $((${process[13]:-0} + ${process[14]:-0}))"
+    read -rt 5 -u 3 || true
+  done
+}
+
+# Only a node that has led the metadata need ask.
+is_assembler() {
+  grep -q 'Leading the metadata' "$work/node.log" &&
+    curl -s -m 8 "http://localhost:$http_port/_cat/nodes?h=name,cut_assembler" | grep -Eq "^${hosts[$1]} +true"
+}
+
+# is_victim N FAULT. The killed and the paused one are in one zone, and so share no group.
+# Those of the zone's fault are spread over the list, from the first after the seeds.
+is_victim() {
+  local stride=$((zones * ((count - seeds) / zones / zone_victims)))
+  case $2 in
+    kill) (($1 == count - 1)) ;;
+    pause) (($1 == count - 1 - zones)) ;;
+    assembler) is_assembler "$1" ;;
+    zone) (($1 >= seeds && ($1 - seeds) % stride == 0 && ($1 - seeds) / stride < zone_victims)) ;;
+    *) false ;;
+  esac
+}
+
+suffer_faults() {
+  local number=$1 at=$(($2 + warmup + healthy)) fault killed=
+  for fault in "${faults[@]}"; do
+    if [ "$fault" = assembler ]; then sleep_until $((at - 10)); fi
+    if [ "$fault" = return ] && [ -n "$killed" ]; then
+      sleep_until "$at"
+      echo "up $EPOCHREALTIME" >> "$work/faults"
+      start_node "$number"
+      killed=
+    elif [ -z "$killed" ] && is_victim "$number" "$fault"; then
+      sleep_until "$at"
+      echo "down $EPOCHREALTIME" >> "$work/faults"
+      if [ "$fault" = pause ]; then
+        kill -STOP "$(< "$work/pid")"
+        sleep_until $((at + pause))
+        kill -CONT "$(< "$work/pid")"
+        echo "up $EPOCHREALTIME" >> "$work/faults"
+      else
+        kill -KILL "$(< "$work/pid")"
+        killed=yes
+      fi
+    fi
+    at=$((at + turn))
+  done
+}
+
+bench() {
+  "$cutline" bench --records "$work/records" --http "$(addresses "$http_port" "${fronts[@]}")" \
+    --sql "$(addresses "$sql_port" "${fronts[@]}")" "$@"
+}
+
+note() {
+  echo "$EPOCHSECONDS $*" | tee -a "$results/events"
+}
+
+note_lines() {
+  while IFS= read -r line; do note "$line"; done
+}
+
+found() {
+  local health="http://${fronts[0]}:$http_port/_cluster/health"
+  note "started"
+  until "$cutline" admin init --http "${hosts[0]}:$http_port"; do
+    if curl -s -m 5 "http://${hosts[0]}:$http_port/" | grep -q '"cluster_uuid" *: *"[0-9a-f]'; then break; fi
+    sleep 1
+  done
+  note "founded"
+  until curl -s -m 20 "$health" | grep -Eq "\"number_of_nodes\" *: *$count\b"; do sleep 1; done
+  note "joined"
+  note "connecting to a server takes, in seconds:" $(for host in "${fronts[@]:0:8}"; do
+    curl -s -m 5 -o /dev/null -w '%{time_connect} ' "http://$host:$http_port/"
+  done)
+}
+
+load() {
+  found
+  bench --load-only "${load_options[@]}" | note_lines
+  note "loaded"
+}
+
+start() {
+  echo "${hosts[$1]}" > "$results/name"
+  start_node "$1"
+  sample_cpu >> "$work/cpu" 2> /dev/null &
+}
+
+collect() {
+  touch "$work/faults"
+  cp "$work/cpu" "$work/faults" "$results"
+  grep -m 1 'model name' /proc/cpuinfo | cut -d : -f 2 > "$results/processor"
+  grep -v ' is up$' "$work/node.log" | cut -c 1-240 | tail -n 100 > "$results/log"
+}
+
+case $1 in
+  start) start "$2" ;;
+  load) load ;;
+  faults) suffer_faults "$2" "$3" ;;
+  bench)
+    note "timed $(($2 + warmup)) $healthy $turn ${faults[*]}"
+    printf '%s\n' "${fronts[@]}" > "$results/coordinators"
+    bench --skip-load --start-at "$(date -u -d "@$2" +%FT%TZ)" --ramp "$ramp" --warmup "$warmup" --progress \
+      --duration $((healthy + turn * ${#faults[@]})) "${checks[@]}" \
+      --json "$results/bench.json" --samples "$results/samples.csv" "${bench_options[@]}" 2>&1 | tee "$results/bench.txt"
+    ;;
+  collect) collect ;;
+  serve) serve "$2" ;;
+  drive) drive "${@:2}" ;;
+  *) exec sed -n '2,/^set /s/^# \?//p' "$0" ;;
+esac

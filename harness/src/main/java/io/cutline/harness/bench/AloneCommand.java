@@ -1,0 +1,94 @@
+package io.cutline.harness.bench;
+
+import io.cutline.harness.history.Answer;
+import io.cutline.harness.load.QueryLoad;
+import io.cutline.harness.load.Sample;
+import io.cutline.harness.load.Schedule;
+import io.cutline.harness.report.Spread;
+import io.cutline.harness.workload.QueryKind;
+import io.cutline.harness.workload.QueryMix;
+import io.cutline.tools.client.Addresses;
+import io.cutline.tools.client.Router;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A closed loop, which cannot overload a cold cluster, and shows what a query takes when it has the cluster to itself. */
+@Command(
+        name = "alone",
+        description = "Runs queries one after another, with no writes, and keeps their answers for 'bench parts'.")
+final class AloneCommand implements Callable<Integer> {
+    @Option(
+            names = "--records",
+            required = true,
+            paramLabel = "DIR",
+            description = "The folder of the run that loaded the data.")
+    Path folder;
+
+    @Option(
+            names = "--query",
+            split = ",",
+            mapFallbackValue = "1",
+            paramLabel = "NAME[=SHARE]",
+            description = "Runs these queries instead of the mix.")
+    Map<QueryKind, Double> queries = new EnumMap<>(QueryKind.class);
+
+    @Option(names = "--connections", paramLabel = "N", description = "How many run at once.")
+    int connections = 1;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            description = "For so long. With 0, each connection runs one query.")
+    int seconds;
+
+    @Mixin
+    Addresses addresses;
+
+    @Override
+    public Integer call() throws IOException {
+        var records = new Records(folder);
+        QueryMix mix = queries.isEmpty() ? new QueryMix(records.dataset()) : new QueryMix(records.dataset(), queries);
+        Queue<Sample.Join> joins = new ConcurrentLinkedQueue<>();
+        Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+        try (var router = new Router(addresses.nodes());
+                var load = new QueryLoad(router, new QueryLoad.Settings(connections, false, false))) {
+            load.runClosed(
+                    new Schedule(Duration.ZERO, Duration.ofSeconds(seconds)),
+                    () -> mix.draw(ThreadLocalRandom.current()),
+                    new QueryLoad.Listener(joins::add, answers::add));
+        }
+        records.keep(List.copyOf(answers));
+        for (QueryKind kind : QueryKind.values()) {
+            print(kind, joins.stream().filter(join -> join.kind() == kind).toList());
+        }
+        return 0;
+    }
+
+    private static void print(QueryKind kind, List<Sample.Join> joins) {
+        if (joins.isEmpty()) {
+            return;
+        }
+        List<Sample.Join> failed = joins.stream().filter(join -> !join.ok()).toList();
+        Spread spread = Spread.of(joins.stream().mapToDouble(Sample::elapsedMillis));
+        System.out.printf(
+                "%s: %d queries, %d rows, p50 %.0f ms, max %.0f ms, %d failed%s%n",
+                kind,
+                joins.size(),
+                joins.stream().mapToLong(Sample.Join::rows).sum(),
+                spread.p50(),
+                spread.max(),
+                failed.size(),
+                failed.isEmpty() ? "" : ", the first with " + failed.getFirst().error());
+    }
+}

@@ -1,0 +1,48 @@
+package io.cutline.plan.physical;
+
+/**
+ * The one table of costs, in nanoseconds of CPU. Only their ratios matter. They are fitted to the measurements in
+ * {@code journal/key-explosion.md}, {@code journal/top-k.md} and {@code journal/join-order.md}.
+ */
+final class Costs {
+    /** A round trip to every node of an index, however few rows it brings. */
+    static final double PER_STAGE = 700_000;
+
+    static final double PER_SCANNED_ROW = 5;
+    static final double PER_RETURNED_ROW = 470;
+    /** A row of a table goes to the coordinator and out again, and each worker looks up its key. */
+    static final double PER_TABLE_ROW = 1500;
+
+    static final double PER_PROBE = 60;
+    static final double PER_JOINED_ROW = 60;
+
+    /** A Bloom filter that stands in for the list of a table's keys. */
+    static final double FILTER_FIXED = 2e6;
+
+    static final double FILTER_PER_KEY = 550;
+    /** Nothing can be looked up by a filter, so every distinct term of every shard is tested against it. */
+    static final double FILTER_PER_DOCUMENT = 2;
+
+    /** A row that a top-N pushdown fetches and joins. */
+    static final double PER_CANDIDATE = 3000;
+    /** A top-N pushdown looks into every segment and memtable, where a short list of keys reads a few projections. */
+    static final double PER_SHARD = 10_000;
+
+    static final double PER_SKETCHED_KEY = 100;
+    static final double PER_BLOOM_FILTERED_ROW = 30;
+
+    /** Pricing one join in the search for an order. */
+    static final double PER_SEARCH_STEP = 500;
+
+    /** Many text keys from the larger of two indices cannot travel as numbers, and cost this many times as much. */
+    private static final double UNNUMBERED = 8;
+
+    static final double MANY_TEXT_KEYS = 100_000;
+
+    private Costs() {}
+
+    /** Of a build side with these rows. */
+    static double ofTable(double rows, boolean hasTextKey, boolean isLargerIndex) {
+        return PER_TABLE_ROW * (hasTextKey && isLargerIndex && rows > MANY_TEXT_KEYS ? UNNUMBERED * rows : rows);
+    }
+}

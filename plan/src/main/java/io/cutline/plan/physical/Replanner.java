@@ -1,0 +1,116 @@
+package io.cutline.plan.physical;
+
+import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.logical.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Plans one run of a query, and plans it again when a table turns out to be far from its estimate. What it learns goes only into
+ * the estimates, so the new plan is one that might have been chosen at first. For one thread.
+ */
+public final class Replanner {
+    /** An estimate that is out by less than this factor stands. */
+    private static final double FAR = 8;
+
+    /** A new plan may run every stage again. So it takes this many rows at stake for each table, and for two more. */
+    private static final double ROWS_PER_TABLE = 5_000;
+
+    /** A table that is still filling is taken to end this many times as large. */
+    private static final double GROWTH = 4;
+
+    private static final int MOST_CHANGES = 3;
+
+    private final Plan plan;
+    private final Binding binding;
+    private final PhysicalPlanner.Counts counts;
+    private final boolean alwaysFilter;
+    private Estimates estimates;
+    private PhysicalPlanner planner;
+    private PhysicalPlan current;
+    /** As {@link #current}, but with the estimates of the last planning. */
+    private PhysicalPlan corrected;
+
+    /** What has been seen since then, and mattered too little to plan again for. */
+    private final List<Estimates.Correction> noted = new ArrayList<>();
+
+    private int changes;
+
+    /** @param alwaysFilter whether keys are to travel as filters, whatever that costs */
+    public Replanner(Plan plan, Binding binding, PhysicalPlanner.Counts counts, boolean alwaysFilter) {
+        this.plan = plan;
+        this.binding = binding;
+        this.counts = counts;
+        this.alwaysFilter = alwaysFilter;
+        estimates = new Estimates(binding, counts);
+        current = planAfresh();
+    }
+
+    private PhysicalPlan planAfresh() {
+        planner = new PhysicalPlanner(binding, counts, estimates, alwaysFilter);
+        corrected = planner.plan(plan);
+        return corrected;
+    }
+
+    public PhysicalPlan current() {
+        return current;
+    }
+
+    /**
+     * Takes the size of one of the current plan's tables, and says whether another plan has become the current one.
+     *
+     * @param complete false if more rows may come
+     */
+    public boolean observe(int table, long rows, boolean complete) {
+        Optional<List<Plan>> basis = planner.basisOf(table);
+        double ratio =
+                Math.max(1, rows) / Math.max(1, corrected.tables().get(table).expectedRows());
+        double far = counts.isForced() ? 2 : FAR;
+        if (basis.isEmpty() || changes == MOST_CHANGES || !(ratio > far || (complete && ratio < 1 / far))) {
+            return false;
+        }
+        double atStake = complete ? rowsAfter(table) * Math.max(1, ratio) : rows;
+        boolean matters = atStake > ROWS_PER_TABLE * (2 + current.tables().size()) || counts.isForced();
+        if (complete || matters) {
+            note(basis.get(), complete ? ratio : ratio * GROWTH);
+        }
+        if (!matters) {
+            return false;
+        }
+        estimates = estimates.with(noted);
+        noted.clear();
+        PhysicalPlan other = planAfresh();
+        if (Lists.map(current.tables(), Replanner::outline).equals(Lists.map(other.tables(), Replanner::outline))) {
+            return false;
+        }
+        current = other;
+        changes++;
+        return true;
+    }
+
+    /** Leaves out the part of the error that the tables before this one have already explained. */
+    private void note(List<Plan> basis, double ratio) {
+        double factor = ratio;
+        for (Estimates.Correction earlier : noted) {
+            factor /= earlier.among(basis) == 0 ? 1 : earlier.factor();
+        }
+        noted.add(new Estimates.Correction(basis, factor));
+    }
+
+    private double rowsAfter(int table) {
+        return corrected.tables().stream()
+                .skip(table + 1)
+                .mapToDouble(PhysicalPlan.Table::expectedRows)
+                .sum();
+    }
+
+    /** Equal for tables that differ only in their estimates. */
+    private static List<Object> outline(PhysicalPlan.Table table) {
+        Pipeline pipeline = table.pipeline();
+        Object source = pipeline.source() instanceof Pipeline.Scan scan
+                ? List.of(scan.index(), scan.spec(), scan.keys())
+                : pipeline.source().getClass();
+        return List.of(source, pipeline.steps().size(), table.keys());
+    }
+}

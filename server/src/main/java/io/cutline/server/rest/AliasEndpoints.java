@@ -1,0 +1,130 @@
+package io.cutline.server.rest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.AliasChange;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Right;
+import io.cutline.server.http.Json;
+import io.cutline.server.http.Reply;
+import io.cutline.server.http.Request;
+import io.cutline.server.http.Router;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Other names for indices. Changing one takes the right to administer both names. */
+public final class AliasEndpoints {
+    private static final String WRITE_INDEX = "is_write_index";
+
+    private final Catalog catalog;
+    private final Admin admin;
+
+    public AliasEndpoints(Catalog catalog, Admin admin) {
+        this.catalog = catalog;
+        this.admin = admin;
+    }
+
+    public void addTo(Router router) {
+        Router users = router.forAnyUser().audited();
+        users.add("POST", "/_aliases", this::actions);
+        for (String path : List.of("/_aliases", "/_alias", "/_alias/{alias}", "/{index}/_alias")) {
+            users.add("GET", path, this::list);
+        }
+        for (String path : List.of("/{index}/_alias/{alias}", "/{index}/_aliases/{alias}")) {
+            users.add("GET", path, this::list);
+            users.add("PUT POST", path, request -> one(request, addition(request.json())));
+            users.add("DELETE", path, request -> one(request, AliasChange.Kind.REMOVE));
+        }
+    }
+
+    /** The {@code aliases} of an index that is being created. */
+    static List<AliasChange> parse(Request request, String index, JsonNode aliases) {
+        return Json.asObject(aliases, "aliases")
+                .propertyStream()
+                .map(alias ->
+                        allowed(request, addition(Json.asObject(alias.getValue(), "an alias")), index, alias.getKey()))
+                .toList();
+    }
+
+    static ObjectNode render(Map<String, Boolean> aliases) {
+        ObjectNode json = Json.object();
+        aliases.forEach((alias, forWrites) ->
+                json.set(alias, forWrites ? Json.object().put(WRITE_INDEX, true) : Json.object()));
+        return json;
+    }
+
+    /** A filter or a routing would change answers, and is refused. */
+    private static AliasChange.Kind addition(ObjectNode options) {
+        Json.allowOnly(options, "an alias", WRITE_INDEX, "is_hidden");
+        return options.path(WRITE_INDEX).asBoolean() ? AliasChange.Kind.ADD_FOR_WRITES : AliasChange.Kind.ADD;
+    }
+
+    private static AliasChange allowed(Request request, AliasChange.Kind kind, String index, String alias) {
+        request.caller().require(Right.ADMIN, index);
+        request.caller().require(Right.ADMIN, alias);
+        return new AliasChange(kind, index, alias);
+    }
+
+    private Reply one(Request request, AliasChange.Kind kind) {
+        admin.changeAliases(List.of(allowed(request, kind, request.segment("index"), request.segment("alias"))))
+                .join();
+        return Reply.acknowledged();
+    }
+
+    private Reply actions(Request request) {
+        ObjectNode body = request.json();
+        Json.allowOnly(body, "a change of aliases", "actions");
+        List<AliasChange> changes = new ArrayList<>();
+        for (JsonNode action : body.path("actions")) {
+            Json.allowOnly(Json.asObject(action, "an action"), "an action", "add", "remove");
+            for (var verb : action.properties()) {
+                ObjectNode options = Json.asObject(verb.getValue(), verb.getKey());
+                List<String> indices = takeNames(options, "index", "indices");
+                List<String> aliases = takeNames(options, "alias", "aliases");
+                AliasChange.Kind added = addition(options);
+                AliasChange.Kind kind = verb.getKey().equals("add") ? added : AliasChange.Kind.REMOVE;
+                if (changes.size() + (long) indices.size() * aliases.size() > IndexInfo.MAX_ALIASES) {
+                    throw ErrorCode.BAD_REQUEST.error("one request may change ", IndexInfo.MAX_ALIASES, " aliases");
+                }
+                indices.forEach(index -> aliases.forEach(alias -> changes.add(allowed(request, kind, index, alias))));
+            }
+        }
+        if (changes.isEmpty()) {
+            throw ErrorCode.BAD_REQUEST.error("[actions] must list an add or a remove");
+        }
+        admin.changeAliases(changes).join();
+        return Reply.acknowledged();
+    }
+
+    private static List<String> takeNames(ObjectNode action, String one, String several) {
+        JsonNode given = action.has(one) ? action.remove(one) : action.remove(several);
+        List<JsonNode> names = given == null
+                ? List.of()
+                : given.isArray() ? given.valueStream().toList() : List.of(given);
+        if (names.isEmpty() || !names.stream().allMatch(JsonNode::isTextual)) {
+            throw ErrorCode.BAD_REQUEST.error("an action needs [", one, "] or [", several, "]");
+        }
+        return names.stream().map(JsonNode::asText).toList();
+    }
+
+    private Reply list(Request request) {
+        String name = request.segment("index");
+        String alias = request.segment("alias");
+        var readable = catalog.sync().join().withOnly(index -> request.caller().may(Right.READ, index));
+        ObjectNode json = Json.object();
+        for (IndexInfo index : name == null ? readable.indices().values() : List.of(readable.requireIndex(name))) {
+            ObjectNode aliases = render(index.aliases());
+            if (alias == null || aliases.has(alias)) {
+                json.putObject(index.name()).set("aliases", alias == null ? aliases : aliases.retain(alias));
+            }
+        }
+        if (alias != null && json.isEmpty()) {
+            throw ErrorCode.ALIAS_NOT_FOUND.error("alias [", alias, "] is missing");
+        }
+        return Reply.of(200, json);
+    }
+}

@@ -1,0 +1,31 @@
+package io.cutline.server.security;
+
+import io.cutline.cluster.state.AccessChange;
+import io.cutline.cluster.state.Admin;
+import io.cutline.core.ErrorCode;
+import io.cutline.sql.Accounts;
+import java.util.List;
+
+/** The one way by which users and roles change, from REST and from SQL. A password is hashed here, and goes no further. */
+public record Directory(Users users, Admin admin) implements Accounts {
+    @Override
+    public String hash(String password) {
+        if (password.startsWith("SCRAM-SHA-256$") || password.matches("md5[0-9a-f]{32}")) {
+            // PostgreSQL would keep it as the hash that it is. Taken for a password, it would lock its user out.
+            throw ErrorCode.UNSUPPORTED.error("a password cannot be given as a hash");
+        }
+        return Verifier.of(password).format();
+    }
+
+    @Override
+    public void change(List<AccessChange> changes) {
+        for (AccessChange change : changes) {
+            Users.checkName(change.name());
+            if (users.isFirst(change.name())) {
+                throw ErrorCode.BAD_REQUEST.error(
+                        "[", change.name(), "] is the first user, whom only `cutline security` changes");
+            }
+        }
+        admin.changeAccess(changes).join();
+    }
+}

@@ -1,0 +1,85 @@
+package io.cutline.shard.column;
+
+import java.nio.ByteBuffer;
+import java.util.function.IntToLongFunction;
+import org.apache.lucene.util.BitUtil;
+
+/** Unsigned numbers of one width in bits, side by side, on the heap or in an {@link OffHeapCache}. One load reads any of them. Immutable. */
+final class PackedArray {
+    /** A wider one could span nine bytes. */
+    private static final int WIDEST_UNALIGNED = Long.SIZE - Byte.SIZE;
+
+    private final int bits;
+    private final long mask;
+    private final byte[] onHeap;
+    private final ByteBuffer offHeap;
+
+    private PackedArray(int bits, byte[] onHeap, ByteBuffer offHeap) {
+        this.bits = bits;
+        this.mask = bits == Long.SIZE ? -1 : (1L << bits) - 1;
+        this.onHeap = onHeap;
+        this.offHeap = offHeap;
+    }
+
+    static PackedArray of(int size, int leastBits, IntToLongFunction values) {
+        int bits = leastBits > WIDEST_UNALIGNED ? Long.SIZE : leastBits;
+        byte[] bytes = new byte[Math.toIntExact((long) size * bits / Byte.SIZE + 2 * Long.BYTES)];
+        long word = 0;
+        int used = 0;
+        int at = 0;
+        for (int i = 0; i < size && bits > 0; i++) {
+            long value = values.applyAsLong(i);
+            assert Packing.bitsFor(value) <= bits;
+            word |= value << used;
+            used += bits;
+            if (used >= Long.SIZE) {
+                BitUtil.VH_LE_LONG.set(bytes, at, word);
+                at += Long.BYTES;
+                used -= Long.SIZE;
+                word = used == 0 ? 0 : value >>> (bits - used);
+            }
+        }
+        BitUtil.VH_LE_LONG.set(bytes, at, word);
+        return new PackedArray(bits, bytes, null);
+    }
+
+    long get(int index) {
+        long bit = (long) index * bits;
+        int at = (int) (bit >>> 3);
+        long word = onHeap != null ? (long) BitUtil.VH_LE_LONG.get(onHeap, at) : offHeap.getLong(at);
+        return word >>> (bit & 7) & mask;
+    }
+
+    /** As {@link #get} for each index, in a loop so short that the cache misses overlap. */
+    void read(int[] indexes, int count, long[] into, int offset) {
+        byte[] bytes = onHeap;
+        for (int i = 0; bytes == null && i < count; i++) {
+            into[offset + i] = get(indexes[i]);
+        }
+        for (int i = 0; bytes != null && i < count; i++) {
+            long bit = (long) indexes[i] * bits;
+            into[offset + i] = (long) BitUtil.VH_LE_LONG.get(bytes, (int) (bit >>> 3)) >>> (bit & 7) & mask;
+        }
+    }
+
+    /** As {@link #get} for {@code count} indexes in a row. */
+    void readFrom(int first, int count, long[] into) {
+        byte[] bytes = onHeap;
+        for (int i = 0; bytes == null && i < count; i++) {
+            into[i] = get(first + i);
+        }
+        long bit = (long) first * bits;
+        for (int i = 0; bytes != null && i < count; i++, bit += bits) {
+            into[i] = (long) BitUtil.VH_LE_LONG.get(bytes, (int) (bit >>> 3)) >>> (bit & 7) & mask;
+        }
+    }
+
+    PackedArray offHeap(OffHeapCache cache) {
+        return onHeap == null ? this : new PackedArray(bits, null, cache.put(onHeap));
+    }
+
+    /** What it takes of the heap. */
+    long bytes() {
+        return onHeap == null ? 0 : onHeap.length;
+    }
+}

@@ -1,0 +1,154 @@
+package io.cutline.shard.document;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldOption;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.shard.Write;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Finds what a source has beyond a mapping, and types it as OpenSearch's dynamic mapping does. */
+public final class NewFields {
+    private static final String SLASHED = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis";
+    private static final DateFormats SLASHED_DATES = new DateFormats(SLASHED);
+    private static final String LONGEST_KEYWORD = "256";
+
+    private final Mapping mapping;
+    private final Set<String> values = new HashSet<>();
+    private final Set<String> objects = new HashSet<>();
+
+    NewFields(Mapping mapping) {
+        this.mapping = mapping;
+        mapping.fields().forEach(field -> values.add(field.path()));
+        objects.addAll(mapping.dynamic().keySet());
+        for (String name : Stream.concat(values.stream(), objects.stream()).toList()) {
+            for (int dot = name.indexOf('.'); dot >= 0; dot = name.indexOf('.', dot + 1)) {
+                objects.add(name.substring(0, dot));
+            }
+        }
+    }
+
+    /** The fields that have to be mapped before these writes are sent. A document that will be refused adds none. */
+    public static List<Mapping.Field> of(Mapping mapping, List<Write> writes) {
+        NewFields finder = new NewFields(mapping);
+        for (Write write : writes) {
+            for (byte[] source : write.sources()) {
+                try {
+                    List<Mapping.Field> found = finder.in(source);
+                    finder = found.isEmpty() ? finder : new NewFields(finder.grownToFit(found, source));
+                } catch (CutlineException _) {
+                    // Its shard finds the same fault, and reports it.
+                }
+            }
+        }
+        List<Mapping.Field> all = finder.mapping.fields();
+        return List.copyOf(all.subList(mapping.fields().size(), all.size()));
+    }
+
+    /** Refuses a source that has a field which is not mapped and, by {@code dynamic}, should be. */
+    void requireNone(byte[] source) {
+        List<Mapping.Field> found = in(source);
+        if (!found.isEmpty()) {
+            grownToFit(found, source);
+            throw ErrorCode.OVERLOADED.error(
+                    "the mapping changed while [", found.getFirst().name(), "] was on its way; send it again");
+        }
+    }
+
+    private Mapping grownToFit(List<Mapping.Field> found, byte[] source) {
+        Mapping grown = mapping.with(found);
+        new DocumentParser(new Mapping(grown.fields())).parse(source);
+        return grown;
+    }
+
+    private List<Mapping.Field> in(byte[] source) {
+        return Json.readObject(source, json -> {
+            Map<String, Mapping.Field> found = new LinkedHashMap<>();
+            readMembers(json, "", false, found);
+            return new ArrayList<>(found.values());
+        });
+    }
+
+    private void readMembers(JsonParser json, String prefix, boolean inArray, Map<String, Mapping.Field> found)
+            throws IOException {
+        while (json.nextToken() != JsonToken.END_OBJECT) {
+            String path = prefix + Json.text(json);
+            json.nextToken();
+            if (values.contains(path) || !mayHoldNew(path)) {
+                Json.skip(json);
+            } else {
+                readValue(json, path, inArray, found);
+            }
+        }
+    }
+
+    private boolean mayHoldNew(String path) {
+        if (objects.contains(path) && !path.isEmpty()) {
+            return true;
+        }
+        String mappable = path.substring(0, Math.min(path.length(), Mapping.MAX_NAME_LENGTH + 1));
+        return switch (mapping.dynamicAt(mappable)) {
+            case FALSE -> false;
+            case TRUE -> !Mapping.checkedName(path).isEmpty();
+            case STRICT ->
+                throw ErrorCode.UNMAPPED_FIELD.error("the mapping is strict, and has no field [", mappable, "]");
+        };
+    }
+
+    private void readValue(JsonParser json, String path, boolean inArray, Map<String, Mapping.Field> found)
+            throws IOException {
+        switch (json.currentToken()) {
+            case VALUE_NULL -> {}
+            case START_OBJECT -> readMembers(json, path + ".", inArray, found);
+            case START_ARRAY -> {
+                while (json.nextToken() != JsonToken.END_ARRAY) {
+                    readValue(json, path, true, found);
+                }
+            }
+            default -> {
+                if (!found.containsKey(path) && mapping.dynamicAt(path) == Mapping.Dynamic.TRUE) {
+                    fieldsFor(json, path, inArray).forEach(field -> found.putIfAbsent(field.name(), field));
+                }
+                if (mapping.fields().size() + found.size() > Mapping.MAX_FIELDS) {
+                    throw ErrorCode.BAD_REQUEST.error(
+                            "an index may have ", Mapping.MAX_FIELDS, " fields, so [", path, "] cannot be mapped");
+                }
+            }
+        }
+    }
+
+    private static List<Mapping.Field> fieldsFor(JsonParser json, String path, boolean inArray) throws IOException {
+        Map<FieldOption, String> options = new EnumMap<>(Map.of(FieldOption.COERCE, ""));
+        if (inArray) {
+            options.put(FieldOption.ARRAY, "");
+        }
+        FieldType type = switch (json.currentToken()) {
+            case VALUE_NUMBER_INT -> FieldType.LONG;
+            case VALUE_NUMBER_FLOAT -> FieldType.FLOAT;
+            case VALUE_TRUE, VALUE_FALSE -> FieldType.BOOLEAN;
+            default -> DateFormats.ISO.parse(Json.text(json)).isPresent() ? FieldType.DATE : FieldType.TEXT;
+        };
+        if (type != FieldType.TEXT) {
+            return List.of(new Mapping.Field(path, type, options));
+        }
+        if (json.getText().contains("/") && SLASHED_DATES.parse(json.getText()).isPresent()) {
+            options.put(FieldOption.FORMAT, SLASHED);
+            return List.of(new Mapping.Field(path, FieldType.DATE, options));
+        }
+        Mapping.Field text = new Mapping.Field(path, type, options);
+        options.put(FieldOption.SUB_FIELD, "");
+        options.put(FieldOption.IGNORE_ABOVE, LONGEST_KEYWORD);
+        return List.of(text, new Mapping.Field(Mapping.checkedName(path + ".keyword"), FieldType.KEYWORD, options));
+    }
+}

@@ -1,0 +1,32 @@
+package io.cutline.sql;
+
+import io.cutline.cluster.state.AccessChange;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import java.util.List;
+
+/** Where the statements of SQL about users and roles go. Each call is made only for a caller who has the right to it. */
+public interface Accounts {
+    /** For a cluster without security. */
+    Accounts NONE = new Accounts() {
+        @Override
+        public String hash(String password) {
+            throw refusal();
+        }
+
+        @Override
+        public void change(List<AccessChange> changes) {
+            throw refusal();
+        }
+
+        private static CutlineException refusal() {
+            return ErrorCode.UNSUPPORTED.error("a cluster without --security has no users and no roles");
+        }
+    };
+
+    /** What is kept of a password. */
+    String hash(String password);
+
+    /** Makes all the changes or none, and waits until they hold. */
+    void change(List<AccessChange> changes);
+}

@@ -1,0 +1,31 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A call that changes something. The engine may evaluate an expression on any node, twice or not at all, so such a call
+ * must be a whole column of the outermost SELECT. The plan computes its argument, and the session acts on each row that it sends.
+ */
+public sealed interface Effect {
+    int column();
+
+    /** {@code pg_cancel_backend}. The plan gives the pid. */
+    record Cancel(int column) implements Effect {}
+
+    /** {@code set_config}. The plan gives the value. */
+    record Configure(int column, String name, boolean local) implements Effect {}
+
+    /** The plan's columns, as the client gets them. */
+    static List<Column> typed(List<Column> columns, List<Effect> effects) {
+        List<Column> typed = new ArrayList<>(columns);
+        for (Effect effect : effects) {
+            if (effect instanceof Cancel(int column)) {
+                typed.set(column, new Column(columns.get(column).name(), Type.BOOLEAN));
+            }
+        }
+        return List.copyOf(typed);
+    }
+}

@@ -1,0 +1,55 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.typing.Typing;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.sql.parse.Query;
+import io.cutline.sql.parse.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Binds one statement's calls that have an {@link Effect}. */
+final class EffectBinder {
+    private final Query outermost;
+    private final List<Effect> effects = new ArrayList<>();
+
+    EffectBinder(Query outermost) {
+        this.outermost = outermost;
+    }
+
+    List<Effect> effects() {
+        return effects.stream().distinct().toList();
+    }
+
+    /** The argument that the plan must compute, or empty if the function has no effect. */
+    Optional<Expr> bind(Term.Call call, List<Expr> args, Typing typing) {
+        if (call.name().equals("pg_cancel_backend") && args.size() == 1) {
+            effects.add(new Effect.Cancel(columnOf(call)));
+            return Optional.of(typing.cast(args.getFirst(), "int4", List.of()));
+        } else if (!call.name().equals("set_config") || args.size() != 3) {
+            return Optional.empty();
+        } else if (call.args().getFirst() instanceof Term.Text name
+                && call.args().getLast() instanceof Term.Truth local) {
+            effects.add(new Effect.Configure(columnOf(call), name.value(), local.value()));
+            return Optional.of(typing.coerce(args.get(1), Type.TEXT));
+        }
+        throw ErrorCode.UNSUPPORTED.error(
+                "set_config with anything but literals for its name and is_local is not supported");
+    }
+
+    private int columnOf(Term.Call call) {
+        if (outermost.body() instanceof Query.Select select && !select.distinct()) {
+            List<Term> items = Lists.map(select.items(), Query.Item::term);
+            int column = items.indexOf(call);
+            if (column >= 0 && items.subList(0, column).stream().noneMatch(Term.Star.class::isInstance)) {
+                return column;
+            }
+        }
+        throw ErrorCode.UNSUPPORTED.error(
+                call.name(),
+                " is not supported here: make it a whole column of the outermost SELECT, before any * and without DISTINCT");
+    }
+}

@@ -1,0 +1,111 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.WindowCall;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.algebra.Node;
+import io.cutline.plan.algebra.Projection;
+import io.cutline.plan.algebra.Terms;
+import io.cutline.plan.algebra.Workspace;
+import io.cutline.sql.parse.Query;
+import io.cutline.sql.parse.SqlException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+
+/** The window functions of one SELECT. Until they are computed, each is a variable. */
+final class Windows {
+    /** A call and its window, whose columns are positions in {@code inputs}. */
+    record Use(List<Expr> inputs, List<Integer> partition, List<SortKey> order, WindowCall call) {}
+
+    /** Calls that have the same one share a sort. */
+    private record Arrangement(List<Ref> partition, List<SortKey> order) {}
+
+    private final Workspace workspace;
+    private final Map<String, Query.Window> named = new HashMap<>();
+    private final Map<Use, Ref> uses = new LinkedHashMap<>();
+
+    Windows(Workspace workspace) {
+        this.workspace = workspace;
+    }
+
+    void define(Query.NamedWindow definition) {
+        if (named.put(definition.name(), resolve(definition.window())) != null) {
+            throw new SqlException(
+                    ErrorCode.WINDOWING_ERROR,
+                    "window \"" + definition.name() + "\" is already defined",
+                    definition.window().at());
+        }
+    }
+
+    /** The window with what it takes from the one that it names. */
+    Query.Window resolve(Query.Window window) {
+        if (window.base() == null) {
+            return window;
+        }
+        Query.Window base = named.get(window.base());
+        if (base == null) {
+            throw new SqlException(
+                    ErrorCode.UNDEFINED_WINDOW, "window \"" + window.base() + "\" does not exist", window.at());
+        } else if (window.bare()) {
+            return base;
+        } else if (!window.partition().isEmpty()
+                || base.frame() != null
+                || (!window.order().isEmpty() && !base.order().isEmpty())) {
+            throw new SqlException(
+                    ErrorCode.WINDOWING_ERROR,
+                    "cannot override the clauses of window \"" + window.base() + '"',
+                    window.at());
+        }
+        return new Query.Window(
+                null, false, base.partition(), Lists.concat(base.order(), window.order()), window.frame(), window.at());
+    }
+
+    /** @param sources the values from which its result is taken */
+    Ref add(Use use, List<Expr> sources) {
+        return uses.computeIfAbsent(
+                use, _ -> workspace.instants().define(workspace.fresh(use.call().type()), sources));
+    }
+
+    boolean areReadBy(List<Expr> values) {
+        return !uses.isEmpty() && workspace.reads(values).intersects(Terms.variables(List.copyOf(uses.values())));
+    }
+
+    /** Every value that the functions read. */
+    List<Expr> inputs() {
+        return uses.keySet().stream().flatMap(use -> use.inputs().stream()).toList();
+    }
+
+    /** @param overRows makes an input a value over these rows */
+    Node compute(Node rows, UnaryOperator<Expr> overRows) {
+        if (uses.isEmpty()) {
+            return rows;
+        }
+        Projection columns = new Projection(workspace).keep(rows.columns());
+        Map<Arrangement, Map<Ref, WindowCall>> arranged = new LinkedHashMap<>();
+        uses.forEach((use, result) -> {
+            List<Ref> inputs = Lists.map(use.inputs(), input -> columns.add(overRows.apply(input)));
+            IntUnaryOperator variable = position -> inputs.get(position).index();
+            var arrangement = new Arrangement(
+                    Lists.map(use.partition(), inputs::get), Lists.map(use.order(), key -> key.moved(variable)));
+            arranged.computeIfAbsent(arrangement, _ -> new LinkedHashMap<>())
+                    .put(result, use.call().moved(variable));
+        });
+        Node computed = columns.over(rows);
+        for (var each : arranged.entrySet()) {
+            computed = new Node.Window(
+                    computed,
+                    each.getKey().partition(),
+                    each.getKey().order(),
+                    List.copyOf(each.getValue().values()),
+                    List.copyOf(each.getValue().keySet()));
+        }
+        return computed;
+    }
+}

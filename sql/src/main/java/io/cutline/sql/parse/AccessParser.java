@@ -1,0 +1,208 @@
+package io.cutline.sql.parse;
+
+import io.cutline.cluster.state.AccessChange;
+import io.cutline.cluster.state.AccessChange.Expect;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Limit;
+import io.cutline.core.access.Right;
+import io.cutline.core.access.Rights;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** CREATE, ALTER and DROP of a ROLE or a USER, and GRANT and REVOKE. Unlike in PostgreSQL, a role never logs in. */
+final class AccessParser {
+    private static final Map<String, Right> PRIVILEGES = Map.of(
+            "monitor",
+            Right.MONITOR,
+            "select",
+            Right.READ,
+            "read",
+            Right.READ,
+            "write",
+            Right.WRITE,
+            "admin",
+            Right.ADMIN,
+            "all",
+            Right.ADMIN);
+
+    /** A write right covers all three, so one alone would give more than it says. */
+    private static final Set<String> KINDS_OF_WRITE = Tokens.words("insert update delete");
+
+    private static final int MOST_CHARACTERS = 4000;
+    private static final int MOST_CHANGES = 2000;
+
+    private final Tokens tokens;
+    private final int start;
+
+    AccessParser(Tokens tokens) {
+        this.tokens = tokens;
+        start = tokens.mark();
+    }
+
+    static boolean comesNext(Tokens tokens) {
+        return tokens.sees("grant")
+                || tokens.sees("revoke")
+                || (tokens.peek().isIn(Set.of("create", "alter", "drop"))
+                        && tokens.peek(1).isIn(Set.of("role", "user"))
+                        && !tokens.peek(2).is("mapping"));
+    }
+
+    Statement.Access statement() {
+        String verb = tokens.take().text();
+        if (verb.equals("grant") || verb.equals("revoke")) {
+            return grant(verb.equals("revoke"));
+        }
+        boolean user = tokens.take().is("user");
+        return switch (verb) {
+            case "create" -> create(user);
+            case "alter" -> alter();
+            default -> drop(user);
+        };
+    }
+
+    private Statement.Access create(boolean user) {
+        String name = tokens.name();
+        tokens.accept("with");
+        boolean login = user;
+        Optional<String> password = Optional.empty();
+        Set<String> roles = new TreeSet<>();
+        while (!tokens.atEnd()) {
+            if (tokens.sees("login") || tokens.sees("nologin")) {
+                login = tokens.take().is("login");
+            } else if (tokens.accept("in", "role")) {
+                roles.addAll(tokens.list(tokens::name));
+            } else if (!tokens.acceptAny("inherit", "nosuperuser", "nocreatedb", "nocreaterole")) {
+                password = Optional.of(password("an option other than LOGIN, PASSWORD and IN ROLE"));
+            }
+        }
+        if (login != password.isPresent() || (!login && !roles.isEmpty())) {
+            throw SqlException.unsupported(
+                    login ? "a user without a PASSWORD" : "PASSWORD or IN ROLE without LOGIN", tokens.at());
+        }
+        Optional<String> given = password;
+        return done(
+                "CREATE ROLE",
+                hash -> List.of(
+                        given.isPresent()
+                                ? new AccessChange.PutUser(
+                                        name, Expect.NEW, given.map(hash), Optional.of(Rights.NONE), Optional.of(roles))
+                                : new AccessChange.PutRole(name, Expect.NEW, Optional.empty(), Map.of())));
+    }
+
+    private Statement.Access alter() {
+        String name = tokens.name();
+        Map<Limit.Resource, Long> limits = new EnumMap<>(Limit.Resource.class);
+        if (tokens.accept("reset", "all")) {
+            Arrays.stream(Limit.Resource.values()).forEach(resource -> limits.put(resource, 0L));
+        } else if (tokens.accept("reset")) {
+            limits.put(Limit.Resource.named(tokens.name()), 0L);
+        } else if (tokens.accept("set")) {
+            Limit.Resource resource = Limit.Resource.named(tokens.name());
+            if (!tokens.acceptAny("=", "to")) {
+                throw tokens.unexpected("= or TO");
+            }
+            limits.put(
+                    resource,
+                    tokens.accept("default") ? 0 : resource.parse(tokens.take().text()));
+        } else {
+            tokens.accept("with");
+            String password = password("ALTER ROLE with anything but PASSWORD, SET or RESET");
+            return done(
+                    "ALTER ROLE",
+                    hash -> List.of(new AccessChange.PutUser(
+                            name,
+                            Expect.EXISTING,
+                            Optional.of(hash.apply(password)),
+                            Optional.empty(),
+                            Optional.empty())));
+        }
+        return done(
+                "ALTER ROLE", _ -> List.of(new AccessChange.PutRole(name, Expect.EXISTING, Optional.empty(), limits)));
+    }
+
+    private Statement.Access drop(boolean user) {
+        tokens.refuse("DROP ROLE IF EXISTS", "if", "exists");
+        List<AccessChange> changes = tokens.list(
+                () -> user ? new AccessChange.DeleteUser(tokens.name()) : new AccessChange.DeleteRole(tokens.name()));
+        return done("DROP ROLE", _ -> changes);
+    }
+
+    private Statement.Access grant(boolean revoke) {
+        int at = tokens.at();
+        List<String> granted = tokens.list(() -> tokens.accept("all", "privileges") ? "all" : tokens.label());
+        Optional<Rights> rights = tokens.accept("on") ? Optional.of(rights(granted, revoke, at)) : Optional.empty();
+        tokens.expect(revoke ? "from" : "to");
+        List<AccessChange> changes = new ArrayList<>();
+        for (String grantee : tokens.list(tokens::name)) {
+            if (rights.isPresent()) {
+                changes.add(new AccessChange.Grant(grantee, rights.get(), revoke));
+            } else if (changes.size() + granted.size() > MOST_CHANGES) {
+                throw ErrorCode.TOO_LARGE.error(
+                        "a statement can grant or revoke at most ", MOST_CHANGES, " memberships");
+            } else {
+                granted.forEach(role -> changes.add(new AccessChange.GrantRole(grantee, role, revoke)));
+            }
+        }
+        tokens.refuse("passing a right on", "with");
+        return done((revoke ? "REVOKE" : "GRANT") + (rights.isPresent() ? "" : " ROLE"), _ -> changes);
+    }
+
+    /** A grant gives the greatest right that it names, and a revocation takes the least, with those that include it. */
+    private Rights rights(List<String> privileges, boolean revoke, int at) {
+        TreeSet<Right> named = new TreeSet<>();
+        for (String privilege : privileges) {
+            if (KINDS_OF_WRITE.contains(privilege) && (revoke || privileges.containsAll(KINDS_OF_WRITE))) {
+                named.add(Right.WRITE);
+            } else if (PRIVILEGES.containsKey(privilege)) {
+                named.add(revoke && privilege.equals("all") ? Right.MONITOR : PRIVILEGES.get(privilege));
+            } else {
+                throw new SqlException(
+                        ErrorCode.UNSUPPORTED,
+                        "the privilege " + privilege.toUpperCase(Locale.ROOT) + " is not supported",
+                        at,
+                        "Name MONITOR, SELECT, WRITE (or INSERT, UPDATE and DELETE together), ADMIN or ALL.");
+            }
+        }
+        Map<String, Right> byPattern = new TreeMap<>();
+        for (String pattern : patterns()) {
+            byPattern.put(pattern, revoke ? named.first() : named.last());
+        }
+        return new Rights(byPattern);
+    }
+
+    private List<String> patterns() {
+        if (tokens.accept("all", "tables", "in", "schema", "public")) {
+            return List.of(Rights.EVERY_INDEX);
+        }
+        tokens.accept("table");
+        return tokens.list(() -> {
+            tokens.accept("public", ".");
+            return tokens.name();
+        });
+    }
+
+    /** Its errors never quote what stands in the password's place. */
+    private String password(String otherwise) {
+        tokens.accept("encrypted");
+        if (!tokens.accept("password")) {
+            throw SqlException.unsupported(otherwise, tokens.at());
+        } else if (tokens.peek().kind() != Token.Kind.STRING) {
+            throw new SqlException(ErrorCode.SYNTAX_ERROR, "a password goes in single quotes", tokens.at());
+        }
+        return tokens.take().text();
+    }
+
+    private Statement.Access done(String tag, Function<UnaryOperator<String>, List<AccessChange>> changes) {
+        return new Statement.Access(tag, changes, Token.spell(tokens.takenSince(start), MOST_CHARACTERS));
+    }
+}

@@ -1,0 +1,168 @@
+-- PostgreSQL's functions about the server and its catalog. Each is expanded where it is called. Its parameters are numbered so
+-- that no column hides one.
+
+-- The session.
+
+FUNCTION pg_backend_pid() AS SELECT current_setting('cutline.backend_pid')::int;
+FUNCTION pg_is_in_recovery() AS SELECT false;
+FUNCTION pg_my_temp_schema() AS SELECT 0::oid;
+FUNCTION pg_is_other_temp_schema(schema1) AS SELECT false;
+FUNCTION pg_advisory_unlock_all() AS SELECT ''::text;
+FUNCTION pg_client_encoding() AS SELECT 'UTF8'::text;
+FUNCTION pg_encoding_to_char(encoding1) AS SELECT CASE WHEN encoding1 = 6 THEN 'UTF8' END;
+FUNCTION current_schemas(implicit1) AS
+SELECT CASE WHEN implicit1 THEN '{pg_catalog,public}'::text[] WHEN NOT implicit1 THEN '{public}'::text[] END;
+FUNCTION pg_get_userbyid(role1) AS SELECT CASE role1 WHEN 10 THEN 'cutline' WHEN 16000 THEN current_user END;
+
+-- Names.
+
+FUNCTION reserved_words() AS
+SELECT '{all, analyse, analyze, and, any, array, as, asc, asymmetric, authorization, between, bigint, binary, bit, boolean,
+        both, case, cast, char, character, check, coalesce, collate, collation, column, concurrently, constraint, create,
+        cross, current_catalog, current_date, current_role, current_schema, current_time, current_timestamp, current_user,
+        dec, decimal, default, deferrable, desc, distinct, do, else, end, except, exists, extract, false, fetch, float, for,
+        foreign, freeze, from, full, grant, greatest, group, grouping, having, ilike, in, initially, inner, inout, int,
+        integer, intersect, interval, into, is, isnull, join, lateral, leading, least, left, like, limit, localtime,
+        localtimestamp, national, natural, nchar, none, normalize, not, notnull, "null", nullif, numeric, offset, on, only,
+        or, order, out, outer, overlaps, overlay, placing, position, precision, primary, real, references, returning, right,
+        row, select, session_user, setof, similar, smallint, some, substring, symmetric, table, tablesample, then, time,
+        timestamp, to, trailing, treat, trim, true, union, unique, user, using, values, varchar, variadic, verbose, when,
+        where, window, with, xmlattributes, xmlconcat, xmlelement, xmlexists, xmlforest, xmlnamespaces, xmlparse, xmlpi,
+        xmlroot, xmlserialize, xmltable}'::text[];
+FUNCTION quote_ident(name1) AS
+SELECT CASE WHEN name1 ~ '^[a-z_][a-z0-9_]*$' AND name1 <> ALL (reserved_words()) THEN name1
+            ELSE '"' || replace(name1, '"', '""') || '"' END;
+FUNCTION quote_literal(value1) AS
+SELECT CASE WHEN strpos(value1::text, '\') > 0 THEN 'E' ELSE '' END
+       || '''' || replace(replace(value1::text, '\', '\\'), '''', '''''') || '''';
+FUNCTION quote_nullable(value1) AS SELECT coalesce(quote_literal(value1), 'NULL');
+FUNCTION parse_ident(name1) AS
+SELECT CASE WHEN name1 ~ '^\s*("([^"]|"")+"|[^\s".0-9$][^\s".]*)(\s*\.\s*("([^"]|"")+"|[^\s".0-9$][^\s".]*))*\s*$'
+            -- Every second piece is inside quotes, and nothing between two of those is a quote that was doubled.
+            THEN string_to_array(
+                (SELECT string_agg(CASE WHEN place % 2 = 0 THEN piece
+                                        WHEN piece = '' AND place > 1 AND place < cardinality(string_to_array(name1, '"')) THEN '"'
+                                        ELSE translate(lower(piece), E'. \t\n\r', chr(1)) END, '' ORDER BY place)
+                 FROM string_to_table(name1, '"') WITH ORDINALITY AS pieces (piece, place)), chr(1))
+            WHEN name1 IS NOT NULL THEN cutline_private.invalid('string is not a valid identifier') END;
+
+-- A cast to regclass calls to_regclass, and one from it regclassout. An index hides a catalog table, and has a higher oid.
+
+FUNCTION to_regclass(name1) AS
+SELECT (SELECT max(oid) FROM cutline_private.relations
+        WHERE CASE WHEN strpos(name1, '"') > 0 THEN replace(name1, '"', '') ELSE lower(name1) END
+              IN (CASE WHEN nspname <> 'information_schema' THEN relname END, nspname || '.' || relname,
+                  'cutline.' || nspname || '.' || relname))::oid;
+FUNCTION regclassout(oid1) AS
+SELECT coalesce((SELECT quote_ident(relname) FROM cutline_private.relations WHERE oid = oid1), oid1::text);
+FUNCTION to_regtype(name1) AS
+SELECT (SELECT min(CASE WHEN name1 LIKE '%[]' THEN array_oid ELSE oid END) FROM cutline_private.type_names
+        WHERE spelling = replace(replace(replace(lower(name1), '"', ''), 'pg_catalog.', ''), '[]', ''))::oid;
+FUNCTION regtypeout(oid1) AS SELECT coalesce(nullif(format_type(oid1, NULL), '???'), nullif(oid1, 0)::text, CASE WHEN oid1 = 0 THEN '-' END);
+FUNCTION to_regnamespace(name1) AS SELECT (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = replace(name1, '"', ''));
+FUNCTION regnamespaceout(oid1) AS
+SELECT coalesce((SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = oid1), oid1::text);
+FUNCTION to_regrole(name1) AS SELECT (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = replace(name1, '"', ''));
+FUNCTION regroleout(oid1) AS SELECT coalesce(quote_ident(pg_get_userbyid(oid1)), oid1::text);
+FUNCTION format_type(type1, modifier2) AS
+SELECT CASE WHEN type1 IS NOT NULL
+            THEN coalesce((SELECT data_type FROM cutline_private.types_and_arrays WHERE oid = type1), '???') END;
+
+FUNCTION nameconcatoid(name1, oid2) AS SELECT name1 || '_' || oid2;
+FUNCTION information_schema._pg_char_max_length(type1, modifier2) AS
+SELECT CASE WHEN type1 IN (1042, 1043) THEN nullif(modifier2, -1) - 4 END;
+
+-- No column here has a type with a modifier.
+
+FUNCTION cutline_private.unmodified(modifier1, answer2) AS
+SELECT CASE WHEN modifier1 = -1 THEN answer2 WHEN modifier1 IS NOT NULL THEN cutline_private.unsupported('a type modifier') END;
+FUNCTION information_schema._pg_numeric_precision(type1, modifier2) AS
+SELECT cutline_private.unmodified(modifier2, (SELECT bits FROM cutline_private.types WHERE oid = type1));
+FUNCTION information_schema._pg_numeric_scale(type1, modifier2) AS
+SELECT cutline_private.unmodified(modifier2, (SELECT scale FROM cutline_private.types WHERE oid = type1));
+FUNCTION information_schema._pg_datetime_precision(type1, modifier2) AS
+SELECT cutline_private.unmodified(modifier2, CASE WHEN type1 = 1082 THEN 0 WHEN type1 IN (1114, 1184, 1186) THEN 6 END);
+
+-- pg_proc lists no built-in function, so a regproc is its function's name.
+
+FUNCTION regprocin(name1) AS SELECT replace(name1, 'pg_catalog.', '');
+
+-- Whatever the catalog shows may be read, and SQL can do no more. It cannot say what another user may do.
+
+FUNCTION cutline_private.grants(wanted1, held2) AS SELECT wanted1 ~* ('(^|,)\s*' || held2 || '\s*(,|$)');
+FUNCTION cutline_private.of_user(user1, answer2) AS
+SELECT CASE WHEN user1::text IN (current_user, CASE WHEN current_user = 'cutline' THEN '10' ELSE '16000' END) THEN answer2
+            WHEN user1 IS NOT NULL THEN cutline_private.unsupported('asking for the privileges of another user') END;
+FUNCTION has_table_privilege(table1, wanted2) AS
+SELECT CASE WHEN table1::regclass IS NOT NULL THEN cutline_private.grants(wanted2, 'select') END;
+FUNCTION has_any_column_privilege(table1, wanted2) AS SELECT has_table_privilege(table1, wanted2);
+FUNCTION has_column_privilege(table1, column2, wanted3) AS SELECT has_table_privilege(table1, wanted3);
+FUNCTION has_schema_privilege(schema1, wanted2) AS
+SELECT CASE WHEN schema1::regnamespace IS NOT NULL THEN cutline_private.grants(wanted2, 'usage') END;
+FUNCTION has_database_privilege(database1, wanted2) AS
+SELECT database1::text IN (current_database(), '1') AND cutline_private.grants(wanted2, 'connect');
+FUNCTION has_table_privilege(user1, object2, wanted3) AS
+SELECT cutline_private.of_user(user1, has_table_privilege(object2, wanted3));
+FUNCTION has_any_column_privilege(user1, object2, wanted3) AS
+SELECT cutline_private.of_user(user1, has_any_column_privilege(object2, wanted3));
+FUNCTION has_schema_privilege(user1, object2, wanted3) AS
+SELECT cutline_private.of_user(user1, has_schema_privilege(object2, wanted3));
+FUNCTION has_database_privilege(user1, object2, wanted3) AS
+SELECT cutline_private.of_user(user1, has_database_privilege(object2, wanted3));
+FUNCTION has_column_privilege(user1, table2, column3, wanted4) AS SELECT has_table_privilege(user1, table2, wanted4);
+FUNCTION pg_has_role(role1, wanted2) AS
+SELECT role1::text IN (current_user, CASE WHEN current_user = 'cutline' THEN '10' ELSE '16000' END);
+FUNCTION pg_table_is_visible(object1) AS SELECT true;
+FUNCTION pg_type_is_visible(object1) AS SELECT true;
+FUNCTION pg_function_is_visible(object1) AS SELECT true;
+FUNCTION pg_collation_is_visible(object1) AS SELECT true;
+FUNCTION pg_relation_is_publishable(table1) AS SELECT false;
+
+-- Sizes and counts are not known to the node that answers, and are NULL.
+
+FUNCTION pg_stat_get_numscans(object1) AS SELECT NULL::bigint;
+FUNCTION pg_table_size(object1) AS SELECT NULL::bigint;
+FUNCTION pg_relation_size(object1) AS SELECT NULL::bigint;
+FUNCTION pg_total_relation_size(object1) AS SELECT NULL::bigint;
+FUNCTION pg_indexes_size(object1) AS SELECT NULL::bigint;
+FUNCTION pg_database_size(object1) AS SELECT NULL::bigint;
+FUNCTION pg_tablespace_size(object1) AS SELECT NULL::bigint;
+FUNCTION pg_size_pretty(bytes1) AS
+SELECT CASE WHEN abs(bytes1) < 10240 THEN bytes1 || ' bytes'
+            WHEN abs(bytes1) < 20479 * 2 ^ 9 THEN round(bytes1::numeric / 1024) || ' kB'
+            WHEN abs(bytes1) < 20479 * 2 ^ 19 THEN round(bytes1::numeric / 1048576) || ' MB'
+            WHEN abs(bytes1) < 20479 * 2 ^ 29 THEN round(bytes1::numeric / 1073741824) || ' GB'
+            WHEN abs(bytes1) < 20479 * 2 ^ 39 THEN round(bytes1::numeric / 1099511627776) || ' TB'
+            ELSE round(bytes1::numeric / 1125899906842624) || ' PB' END;
+FUNCTION pg_tablespace_location(space1) AS SELECT ''::text;
+
+-- These describe things that Cutline has none of. PostgreSQL, too, gives NULL for an oid that it does not know.
+
+FUNCTION obj_description(object1) AS SELECT NULL::text;
+FUNCTION obj_description(object1, catalog2) AS SELECT NULL::text;
+FUNCTION shobj_description(object1, catalog2) AS SELECT NULL::text;
+FUNCTION col_description(table1, number2) AS SELECT NULL::text;
+FUNCTION pg_get_expr(tree1, table2) AS SELECT NULL::text;
+FUNCTION pg_get_expr(tree1, table2, pretty3) AS SELECT NULL::text;
+FUNCTION pg_get_constraintdef(object1) AS SELECT NULL::text;
+FUNCTION pg_get_constraintdef(object1, pretty2) AS SELECT NULL::text;
+FUNCTION pg_get_viewdef(object1) AS SELECT NULL::text;
+FUNCTION pg_get_viewdef(object1, pretty2) AS SELECT NULL::text;
+FUNCTION pg_get_triggerdef(object1) AS SELECT NULL::text;
+FUNCTION pg_get_triggerdef(object1, pretty2) AS SELECT NULL::text;
+FUNCTION pg_get_ruledef(object1) AS SELECT NULL::text;
+FUNCTION pg_get_ruledef(object1, pretty2) AS SELECT NULL::text;
+FUNCTION pg_get_indexdef(object1) AS SELECT NULL::text;
+FUNCTION pg_get_indexdef(object1, column2, pretty3) AS SELECT NULL::text;
+FUNCTION pg_get_partkeydef(table1) AS SELECT NULL::text;
+FUNCTION pg_get_functiondef(object1) AS SELECT NULL::text;
+FUNCTION pg_get_function_result(object1) AS SELECT NULL::text;
+FUNCTION pg_get_function_arguments(object1) AS SELECT NULL::text;
+FUNCTION pg_get_function_identity_arguments(object1) AS SELECT NULL::text;
+FUNCTION pg_get_function_sqlbody(object1) AS SELECT NULL::text;
+FUNCTION pg_get_statisticsobjdef_columns(object1) AS SELECT NULL::text;
+FUNCTION pg_get_serial_sequence(table1, column2) AS SELECT NULL::text;
+
+-- Its fields x and n are supported. The whole value is not, but fails only if a row gets as far as it.
+
+FUNCTION information_schema._pg_expandarray(array1) AS SELECT cutline_private.unsupported('a composite value');

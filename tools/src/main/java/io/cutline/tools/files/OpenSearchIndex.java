@@ -1,0 +1,188 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.Login;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * An index of a running OpenSearch, read shard by shard in the order of sequence numbers. A place in that order needs no scroll
+ * to be kept open, so it is as good after a crash as before. Thread-safe.
+ */
+final class OpenSearchIndex {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    private final HttpClient http;
+    private final String url;
+    private final Optional<String> authorization;
+    private final JsonNode description;
+
+    /** @param login {@code user:password}, or null. The authority may be null too */
+    OpenSearchIndex(URI server, String name, String login, Path authority) {
+        if (server.getHost() == null || !List.of("http", "https").contains(String.valueOf(server.getScheme()))) {
+            throw new IllegalStateException("the URL must be like http://HOST:9200");
+        }
+        HttpClient.Builder client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(5));
+        http = (authority == null ? client : client.sslContext(new Login(authority, "", "").tls())).build();
+        authorization = Optional.ofNullable(server.getUserInfo())
+                .or(() -> Optional.ofNullable(login))
+                .map(both -> (both.contains(":") ? both : both + ":").split(":", 2))
+                .map(both -> new Login(null, both[0], both[1]).authorization());
+        String root = server.getScheme() + "://" + server.getRawAuthority().replaceFirst(".*@", "")
+                + server.getRawPath().replaceFirst("/*$", "/");
+        JsonNode found = Json.parse(send(root + RemoteIndex.escape(name), null, Duration.ZERO));
+        if (found.size() != 1 || !found.elements().next().has("mappings")) {
+            throw new IllegalStateException("%s must name one index at %s".formatted(name, root));
+        }
+        url = root + RemoteIndex.escape(found.fieldNames().next());
+        description = found.elements().next();
+        JsonNode source = mappings().path("_source");
+        if (!source.path("enabled").asBoolean(true) || source.has("includes") || source.has("excludes")) {
+            throw new IllegalStateException(
+                    name + " does not keep its documents whole in _source, so they cannot be copied");
+        }
+    }
+
+    JsonNode mappings() {
+        return description.path("mappings");
+    }
+
+    JsonNode settings() {
+        return description.at("/settings/index");
+    }
+
+    int shards() {
+        return settings().path("number_of_shards").asInt(1);
+    }
+
+    /** Makes every write so far readable. */
+    void refresh() {
+        if (Json.parse(send(url + "/_refresh", "", PATIENCE))
+                        .at("/_shards/failed")
+                        .asInt()
+                > 0) {
+            throw new IllegalStateException("some shards of " + url + " could not be refreshed");
+        }
+    }
+
+    long count() {
+        return Json.parse(send(url + "/_count", null, PATIENCE)).path("count").asLong();
+    }
+
+    /** The highest sequence number among a shard's documents, or -1. */
+    long lastSeqNo(int shard) {
+        String last = search(
+                shard, "{\"size\":1,\"_source\":false,\"seq_no_primary_term\":true,\"sort\":{\"_seq_no\":\"desc\"}}");
+        return Json.parse(last).at("/hits/hits/0/_seq_no").asLong(-1);
+    }
+
+    /** A shard's first documents within a range of sequence numbers. Each has its number for its line. */
+    List<Row.Document> page(int shard, long after, long through, int size) {
+        String reply = search(shard, """
+                {"size":%d,"version":true,"seq_no_primary_term":true,"track_total_hits":false,"sort":"_seq_no",
+                 "query":{"range":{"_seq_no":{"gt":%d,"lte":%d}}}}""".formatted(size, after, through));
+        List<Row.Document> page = new ArrayList<>();
+        try (JsonParser json = Json.MAPPER.createParser(reply)) {
+            while (json.nextToken() != null) {
+                if (json.hasToken(JsonToken.FIELD_NAME)
+                        && json.currentName().equals("timed_out")
+                        && json.nextBooleanValue()) {
+                    throw new IllegalStateException("a search of " + url + " timed out");
+                }
+                if (json.hasToken(JsonToken.START_ARRAY) && "hits".equals(json.currentName())) {
+                    while (json.nextToken() == JsonToken.START_OBJECT) {
+                        page.add(hit(json, reply));
+                    }
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read a page of " + url + ": " + e.getMessage(), e);
+        }
+        return page;
+    }
+
+    /** The source is cut out of the reply, so that its numbers keep their digits. JSON has line breaks only between tokens. */
+    private static Row.Document hit(JsonParser json, String reply) throws IOException {
+        String id = null;
+        String source = null;
+        long seqNo = -1;
+        long version = -1;
+        for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+            json.nextToken();
+            int start = (int) json.currentTokenLocation().getCharOffset();
+            json.skipChildren();
+            switch (key) {
+                case "_id" -> id = json.getText();
+                case "_seq_no" -> seqNo = json.getLongValue();
+                case "_version" -> version = json.getLongValue();
+                case "_source" ->
+                    source = reply.substring(start, (int) json.currentLocation().getCharOffset());
+                default -> {}
+            }
+        }
+        if (id == null || source == null || seqNo < 0 || version < 0) {
+            throw new IOException("a hit lacks its id, source, sequence number or version");
+        }
+        return new Row.Document(seqNo, id, source.replace('\n', ' ').replace('\r', ' '), OptionalLong.of(version));
+    }
+
+    /** A replica that copies segments may lag behind a refresh. Any other is as good as the primary. */
+    private String search(int shard, String body) {
+        boolean lags = settings().at("/replication/type").asText().equalsIgnoreCase("segment");
+        String preference = "_shards:" + shard + (lags ? "%7C_primary" : "");
+        return send(url + "/_search?allow_partial_search_results=false&preference=" + preference, body, PATIENCE);
+    }
+
+    /** @param body null for a GET */
+    private String send(String target, String body, Duration patience) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(target));
+        if (body != null) {
+            request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofString(body));
+        }
+        authorization.ifPresent(value -> request.header("Authorization", value));
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (true) {
+            String trouble;
+            boolean passing = true;
+            var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+            try {
+                HttpResponse<String> response = pending.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                if (response.statusCode() == 200) {
+                    return response.body();
+                }
+                passing = response.statusCode() == 429 || response.statusCode() >= 500;
+                trouble = "HTTP " + response.statusCode() + " " + response.body();
+            } catch (ExecutionException | TimeoutException e) {
+                pending.cancel(true);
+                trouble = "no answer: " + e.getMessage();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new IllegalStateException("interrupted", e);
+            }
+            if (!passing || System.nanoTime() - deadline >= 0) {
+                throw new IllegalStateException(target + " gave " + trouble);
+            }
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
+    }
+}
