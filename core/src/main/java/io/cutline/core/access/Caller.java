@@ -2,59 +2,48 @@ package io.cutline.core.access;
 
 import com.google.common.collect.ImmutableMap;
 import io.cutline.core.ErrorCode;
-<<<<<<< HEAD
-import java.util.function.BooleanSupplier;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import java.util.Map;
 import java.util.Optional;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Whoever sent a request or opened a session.
  *
  * @param rights asked at each check, so that a change reaches connections that are open
-<<<<<<< HEAD
  * @param loginHolds false once the user is deleted or has another password. The name then proves nothing
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
- * @param limits likewise. Of each resource, the strictest among the caller's roles
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+ * @param limits asked like the rights. Of each resource, the strictest among the caller's roles
  */
-<<<<<<< HEAD
-public record Caller(String name, Supplier<Rights> rights, BooleanSupplier loginHolds) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-public record Caller(String name, Supplier<Rights> rights) {
-=======
-public record Caller(String name, Supplier<Rights> rights, Supplier<Map<Limit.Resource, Limit>> limits, Audit audit) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+public record Caller(
+        String name,
+        Supplier<Rights> rights,
+        BooleanSupplier loginHolds,
+        Supplier<Map<Limit.Resource, Limit>> limits,
+        Audit audit) {
     /** The node itself, and every client of a cluster without security. */
     public static final Caller UNRESTRICTED = new Caller("cutline", () -> Rights.ALL);
 
-<<<<<<< HEAD
-    /** One whose login cannot end. */
+    /** One without limits, whom nobody audits. */
+    public Caller(String name, Supplier<Rights> rights, BooleanSupplier loginHolds) {
+        this(name, rights, loginHolds, Map::of, Audit.NONE);
+    }
+
+    /** Likewise, and whose login cannot end. */
     public Caller(String name, Supplier<Rights> rights) {
         this(name, rights, () -> true);
+    }
+
+    public Caller auditedBy(Audit other) {
+        return new Caller(name, rights, loginHolds, limits, other);
     }
 
     /** Whether what the other does is this caller's own. */
     public boolean isSameUser(Caller other) {
         return name.equals(other.name) && loginHolds.getAsBoolean();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    /** One without limits, whom nobody audits. */
-    public Caller(String name, Supplier<Rights> rights) {
-        this(name, rights, Map::of, Audit.NONE);
-    }
-
-    public Caller auditedBy(Audit other) {
-        return new Caller(name, rights, limits, other);
     }
 
     public Optional<Limit> limit(Limit.Resource resource) {
         return Optional.ofNullable(limits.get().get(resource));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     public boolean may(Right right, String index) {
