@@ -5,40 +5,26 @@ import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import java.util.ArrayList;
 import java.util.Arrays;
-<<<<<<< HEAD
-import java.util.HashSet;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import java.util.Collections;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-<<<<<<< HEAD
 import java.util.Set;
-import java.util.stream.Stream;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import java.util.TreeMap;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import java.util.stream.Stream;
 
 /**
  * The fields of an index, in the order declared, and whatever else decides what a write does. It travels in each group's log,
  * so that every replica applies each write by the same one. Nested fields have dotted names.
  *
-<<<<<<< HEAD
- * <p>Fields are only ever appended, so a field's position is stable, and of two mappings in one log the longer is the newer. That
- * does not hold between the metadata's and a group's, since an accepted loss can make the metadata forget fields.
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
- * <p>Fields are only ever appended, so a field's position is stable, and of two mappings of one index the longer is the newer.
-=======
- * <p>Fields are only ever appended, so a field's position is stable.
+ * <p>Fields are only ever appended, so a field's position is stable, and of two mappings in one log one {@link #isNewerThan} the
+ * other. That does not hold between the metadata's and a group's, since an accepted loss can make the metadata forget changes.
  *
  * @param dynamic by the dotted name of an object, or {@link #ROOT}. An object that is not here goes by the one around it
  * @param meta the user's {@code _meta}, as JSON, or empty
  * @param keepDeletesMillis the setting {@code gc_deletes}, or 0
  * @param revision counts the changes to anything but the fields
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
  */
 public record Mapping(
         List<Field> fields,
@@ -127,16 +113,12 @@ public record Mapping(
         return fields.size() + revision > other.fields.size() + other.revision;
     }
 
-<<<<<<< HEAD
+    /** Whether it has the other's fields, each in the same position. */
     public boolean startsWith(Mapping other) {
-        return !other.isNewerThan(this)
+        return fields.size() >= other.fields.size()
                 && fields.subList(0, other.fields.size()).equals(other.fields);
     }
 
-    /** This mapping with the fields that it lacks. Refuses a change of type, and a name used for both a value and an object. */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** This mapping with the fields that it lacks. Refuses a change of type, and a name used for both a value and an object. */
-=======
     /** What becomes of something unmapped at a dotted name, or below it. */
     public Dynamic dynamicAt(String path) {
         for (int end = path.length(); end > 0; end = path.lastIndexOf('.', end - 1)) {
@@ -149,7 +131,6 @@ public record Mapping(
     }
 
     /** This mapping with the fields that it lacks. Refuses a change of a field, and a name used for both a value and an object. */
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     public Mapping with(List<Field> more) {
         List<Field> merged = new ArrayList<>(fields);
         for (Field added : more) {
@@ -197,21 +178,22 @@ public record Mapping(
         return this;
     }
 
-    /** This mapping with those fields of the other that it lacks, and that clash with none of its own. */
+    /** This mapping with those fields of the other that clash with none of its own, and with the later revision of the rest. */
     public Mapping including(Mapping other) {
-        if (startsWith(other)) {
+        if (revision >= other.revision && startsWith(other)) {
             return this;
         }
         Set<Field> own = new HashSet<>(fields);
         Stream<Field> fitting = other.fields.stream()
                 .filter(added -> !own.contains(added))
-                .filter(added -> fields.stream()
-                        .noneMatch(known -> known.name().equals(added.name()) || areNested(known, added)));
-        return new Mapping(Stream.concat(fields.stream(), fitting).toList());
-    }
-
-    private static boolean areNested(Field one, Field other) {
-        return one.name().startsWith(other.name() + ".") || other.name().startsWith(one.name() + ".");
+                .filter(added -> fields.stream().noneMatch(added::clashesWith));
+        Mapping later = other.revision > revision ? other : this;
+        return new Mapping(
+                Stream.concat(fields.stream(), fitting).toList(),
+                later.dynamic,
+                later.meta,
+                later.keepDeletesMillis,
+                later.revision);
     }
 
     private static void refuseClash(Field known, Field added) {
@@ -221,13 +203,7 @@ public record Mapping(
                     : ErrorCode.BAD_REQUEST.error(
                             "field [", known.name(), "] cannot be changed from ", known.type(), " to ", added.type());
         }
-<<<<<<< HEAD
-        if (areNested(known, added)) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (known.name().startsWith(added.name() + ".") || added.name().startsWith(known.name() + ".")) {
-=======
         if (known.clashesWith(added)) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             throw ErrorCode.BAD_REQUEST.error(
                     "fields [", known.name(), "] and [", added.name(), "] use one name for a value and an object");
         }
