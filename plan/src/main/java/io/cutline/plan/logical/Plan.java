@@ -73,6 +73,11 @@ public sealed interface Plan {
         /** A column of each side, both of one type. NULL equals NULL only if {@code nullsMatch}. */
         public record Key(int left, int right, boolean nullsMatch) {}
 
+        /** The right side of such a join is read up to its first row, and without one the left must not run: it may fail. */
+        public boolean isGate() {
+            return kind == Kind.SEMI && keys.isEmpty() && residual.equals(Expr.TRUE);
+        }
+
         @Override
         public List<Type> types() {
             Effort.step();

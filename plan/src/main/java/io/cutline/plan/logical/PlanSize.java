@@ -15,6 +15,9 @@ public final class PlanSize {
     private static final long BYTES_PER_NODE = 48;
     private static final long BYTES_PER_REFERENCE = 8;
 
+    /** Its arguments, its aggregate, and its frame with two bounds. */
+    private static final int NODES_PER_WINDOW_CALL = 6;
+
     /** A constant is a vector of one row. */
     private static final long BYTES_PER_OWN_CONSTANT = 80;
 
@@ -98,7 +101,17 @@ public final class PlanSize {
                 with.shared().forEach(this::add);
                 add(with.body());
             }
-            case Plan.Shared _ -> {}
+            case Plan.Expand expand -> add(expand.input(), 0, expand.calls());
+            case Plan.Window window ->
+                add(
+                        window.input(),
+                        window.partition().size() + window.order().size() + NODES_PER_WINDOW_CALL * window.calls().size(),
+                        window.cutoff().map(Plan.Window.Cutoff::most).stream().toList());
+            case Plan.Recursive recursive -> {
+                add(recursive.seed());
+                add(recursive.step());
+            }
+            case Plan.Shared _, Plan.WorkTable _ -> {}
             case Plan.UnionAll union -> union.inputs().forEach(this::add);
         }
     }

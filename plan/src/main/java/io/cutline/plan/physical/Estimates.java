@@ -102,10 +102,6 @@ final class Estimates {
     }
 
     Estimate of(Plan plan, List<DynamicFilter> dynamicFilters) {
-<<<<<<< HEAD
-        Effort.step();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
         double share = 1;
         for (DynamicFilter filter : dynamicFilters) {
             share *= passing(plan, filter);
@@ -124,6 +120,7 @@ final class Estimates {
     }
 
     Estimate of(Plan plan) {
+        Effort.step();
         Estimate size = sizes.get(plan);
         if (size == null) {
             size = uncorrected(plan);
@@ -138,7 +135,6 @@ final class Estimates {
     }
 
     private Estimate uncorrected(Plan plan) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return switch (plan) {
             case Plan.Scan scan ->
                 scans.computeIfAbsent(scan, _ -> counts.estimate(scan.index(), binding.bindKnown(scan)));

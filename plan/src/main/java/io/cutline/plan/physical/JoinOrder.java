@@ -40,78 +40,11 @@ final class JoinOrder {
         }
     }
 
-<<<<<<< HEAD
-    private final Estimates estimates;
-    private final List<Input> inputs = new ArrayList<>();
-    private final List<Plan.Join.Key> equalities = new ArrayList<>();
-    private final List<Expr> residuals = new ArrayList<>();
-
-    private JoinOrder(Estimates estimates) {
-        this.estimates = estimates;
-    }
-
-    /** A plan that gives the same rows and columns, or empty if the written order will do. */
-    static Optional<Plan> improve(Plan.Join join, Estimates estimates) {
-        JoinOrder nest = new JoinOrder(estimates);
-        nest.gather(join, 0);
-        if (!nest.hasCycle()) {
-            return Optional.empty();
-        }
-        List<Input> order = nest.order();
-        return order.equals(nest.inputs) ? Optional.empty() : Optional.of(nest.joined(order, join.types()));
-    }
-
-    /** Gives the column after the plan's last. To ask each join of a long nest for its types would take seconds. */
-    private int gather(Plan plan, int start) {
-        if (plan instanceof Plan.Join join && join.kind() == Kind.INNER) {
-            int middle = gather(join.left(), start);
-            int end = gather(join.right(), middle);
-            join.keys()
-                    .forEach(key -> equalities.add(
-                            new Plan.Join.Key(start + key.left(), middle + key.right(), key.nullsMatch())));
-            residuals.add(Exprs.remap(join.residual(), column -> start + column));
-            return end;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private final Estimates estimates;
-    private final List<Input> inputs = new ArrayList<>();
-    private final List<Plan.Join.Key> equalities = new ArrayList<>();
-    private final List<Expr> residuals = new ArrayList<>();
-
-    private JoinOrder(Estimates estimates) {
-        this.estimates = estimates;
-    }
-
-    /** A plan that gives the same rows and columns, or empty if the written order will do. */
-    static Optional<Plan> improve(Plan.Join join, Estimates estimates) {
-        JoinOrder nest = new JoinOrder(estimates);
-        nest.gather(join, 0);
-        if (!nest.hasCycle()) {
-            return Optional.empty();
-        }
-        List<Input> order = nest.order();
-        return order.equals(nest.inputs) ? Optional.empty() : Optional.of(nest.joined(order, join.types()));
-    }
-
-    private void gather(Plan plan, int start) {
-        if (plan instanceof Plan.Join join && join.kind() == Kind.INNER) {
-            int middle = start + join.left().types().size();
-            gather(join.left(), start);
-            gather(join.right(), middle);
-            join.keys()
-                    .forEach(key -> equalities.add(
-                            new Plan.Join.Key(start + key.left(), middle + key.right(), key.nullsMatch())));
-            residuals.add(Exprs.remap(join.residual(), column -> start + column));
-        } else {
-            inputs.add(new Input(plan, start));
-=======
     /** The distinct values of one member of an edge are read beforehand, and filter the others. */
     record Reduction(JoinGraph.Edge edge, int member) {
         int variable() {
             return edge.variables[member];
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
-        inputs.add(new Input(plan, start));
-        return start + plan.types().size();
     }
 
     private record State(long inputs, long earlier) {}

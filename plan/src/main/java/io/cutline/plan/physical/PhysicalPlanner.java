@@ -111,20 +111,6 @@ public final class PhysicalPlanner {
     }
 
     private Pipeline join(Plan.Join join, List<DynamicFilter> onLeft, List<DynamicFilter> onRight) {
-<<<<<<< HEAD
-        Estimate left = estimates.of(join.left(), onLeft);
-        Estimate right = estimates.of(join.right(), onRight);
-        // The right side of such a join is read up to its first row, and without one the left must not run: it may
-        // fail.
-        boolean gate = join.kind() == Plan.Join.Kind.SEMI
-                && join.keys().isEmpty()
-                && join.residual().equals(Expr.TRUE);
-        boolean leftDrives = !gate && left.rows() < right.rows();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        Estimate left = estimates.of(join.left(), onLeft);
-        Estimate right = estimates.of(join.right(), onRight);
-        boolean leftDrives = left.rows() < right.rows();
-=======
         JoinOrderPlanner.Sides sides = order.sides(join, onLeft, onRight);
         Estimate left = sides.left();
         Estimate right = sides.right();
@@ -134,7 +120,6 @@ public final class PhysicalPlanner {
                 && order.mayLookUp(join, join.left(), onLeft)
                 && star.looksUp(join, true, onRight, right, left);
         boolean leftDrives = looksUpLeft || (!looksUpRight && sides.leftBuilds());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Expr residual = binding.bind(join.residual());
         List<BuildKey> tableKeys = join.keys().stream()
                 .map(key -> new BuildKey(leftDrives ? key.left() : key.right(), key.nullsMatch()))

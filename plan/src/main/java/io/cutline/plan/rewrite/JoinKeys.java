@@ -80,7 +80,7 @@ final class JoinKeys {
         var extreme = new AggregateCall(
                 op == Op.GT || op == Op.GE ? AggregateCall.Kind.MAX : AggregateCall.Kind.MIN,
                 type,
-                List.of(right.key(args.getFirst())),
+                List.of(right.key(args.getFirst(), List.of())),
                 false,
                 -1);
         List<Integer> groups =
@@ -153,7 +153,11 @@ final class JoinKeys {
             span.set(start, start + values.size());
         }
 
-<<<<<<< HEAD
+        /** Whether the expression reads this side, and nothing else. */
+        boolean gives(Expr overJoin) {
+            return Conditions.readsOnly(overJoin, span);
+        }
+
         /** A key is computed for every row, so one that is fragile takes along the earlier conditions on its side alone. */
         int key(Expr overJoin, List<Expr> earlier) {
             List<Expr> guards = Lists.filter(earlier, condition -> Conditions.readsOnly(condition, span));
@@ -161,19 +165,6 @@ final class JoinKeys {
                     ? overJoin
                     : Terms.onlyIf(Exprs.and(guards), overJoin);
             Expr value = Exprs.remap(guarded, column -> column - start);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        int key(Expr overJoin) {
-            Expr value = Exprs.remap(overJoin, column -> column - start);
-=======
-        /** Whether the expression reads this side, and nothing else. */
-        boolean gives(Expr overJoin) {
-            BitSet read = Exprs.columns(overJoin);
-            return !read.isEmpty() && read.stream().allMatch(span::get);
-        }
-
-        int key(Expr overJoin) {
-            Expr value = Exprs.remap(overJoin, column -> column - start);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             if (!values.contains(value)) {
                 values.add(value);
             }

@@ -108,18 +108,9 @@ final class PredicatePushdown {
             }
             case Node.Values values ->
                 leaf(values, new Plan.Values(Lists.map(values.columns(), Ref::type), values.rows()), conditions);
-<<<<<<< HEAD
-            case Node.Filter _ -> product(Product.of(node, sharing, copies), conditions);
+            case Node.Filter _ -> product(Product.of(node, conditions, sharing, copies), conditions);
             case Node.Join join
-            when join.kind() == Kind.INNER -> product(Product.of(node, sharing, copies), conditions);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            case Node.Filter _ -> product(Product.of(node, sharing), conditions);
-            case Node.Join join when join.kind() == Kind.INNER -> product(Product.of(node, sharing), conditions);
-=======
-            case Node.Filter _ -> product(Product.of(node, conditions, sharing), conditions);
-            case Node.Join join
-            when join.kind() == Kind.INNER -> product(Product.of(node, conditions, sharing), conditions);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            when join.kind() == Kind.INNER -> product(Product.of(node, conditions, sharing, copies), conditions);
             case Node.Join join ->
                 join(
                         join.kind(),
@@ -184,16 +175,7 @@ final class PredicatePushdown {
     private static Input joinOf(Kind kind, Input left, Input right, List<Expr> on) {
         BitSet both = (BitSet) left.variables().clone();
         both.or(right.variables());
-<<<<<<< HEAD
-        return new Input(
-                both,
-                left.isDomain() || right.isDomain(),
-                conditions -> join(Kind.INNER, left, right, List.of(), conditions));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return new Input(both, conditions -> join(Kind.INNER, left, right, List.of(), conditions));
-=======
-        return new Input(both, conditions -> join(kind, left, right, on, conditions));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        return new Input(both, left.isDomain() || right.isDomain(), conditions -> join(kind, left, right, on, conditions));
     }
 
     /**

@@ -16,35 +16,19 @@ import java.util.stream.IntStream;
  * @param constants further inputs, each of which is one row that can be found beforehand
  * @param leftJoins that were written among the inner joins, and are to follow them in this order. Their left sides are among the inputs
  */
-<<<<<<< HEAD
-record Product(List<Node> inputs, List<Node> constants, List<Expr> conditions) {
-    static Product of(Node node, Sharing sharing, Copies copies) {
-        Product product = new Product(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-record Product(List<Node> inputs, List<Node> constants, List<Expr> conditions) {
-    static Product of(Node node, Sharing sharing) {
-        Product product = new Product(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-=======
 record Product(List<Node> inputs, List<Node> constants, List<Expr> conditions, List<Node.Join> leftJoins) {
     private Product() {
         this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }
 
     /** @param above further conditions on its rows */
-    static Product of(Node node, List<Expr> above, Sharing sharing) {
+    static Product of(Node node, List<Expr> above, Sharing sharing, Copies copies) {
         Product product = new Product();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         product.gather(node, sharing);
-<<<<<<< HEAD
-        product.conditions.addAll(Conditions.implied(product.conditions, copies));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        product.conditions.addAll(Conditions.implied(product.conditions));
-=======
         for (int i = 0; i < product.inputs.size() && product.inputs.size() > 1 && product.constants.isEmpty(); ) {
             i += product.putOffLeftJoin(i, above, sharing) ? 0 : 1;
         }
-        product.conditions.addAll(Conditions.implied(product.conditions));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        product.conditions.addAll(Conditions.implied(product.conditions, copies));
         if (product.inputs.size() > 1) {
             List<Expr> given = List.copyOf(product.conditions);
             product.inputs.forEach(

@@ -1,15 +1,8 @@
 package io.cutline.plan.rewrite;
 
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import io.cutline.core.data.Type;
-import io.cutline.core.expr.AggregateCall;
-=======
 import io.cutline.core.ErrorCode;
-import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Terms;
 import io.cutline.plan.logical.Plan.Join.Kind;
@@ -54,14 +47,9 @@ final class Sharing {
 
     /** Whether it can run by itself, before the rest: it gives one row, and reads nothing that the rest must agree with. */
     boolean isConstant(Node node) {
-<<<<<<< HEAD
-        return node instanceof Node.Aggregate total && total.groupBy().isEmpty() && !readsShared(total.input());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return node instanceof Node.Aggregate total && total.groupBy().isEmpty() && !readsShared(node);
-=======
         return node instanceof Node.Aggregate total
                 && total.groupBy().isEmpty()
-                && !readsShared(node)
+                && !readsShared(total.input())
                 && workTablesRead(node).isEmpty();
     }
 
@@ -81,7 +69,6 @@ final class Sharing {
             workTables.put(node, read);
         }
         return read;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** A constant is run once as it is, and anything may read it. */
@@ -178,7 +165,6 @@ final class Sharing {
         return size;
     }
 
-<<<<<<< HEAD
     /** A filter over rows that must be run once is run with them, so that it still keeps some from what could fail. */
     private boolean isRepeatable(Node node) {
         Node source = node;
@@ -189,26 +175,5 @@ final class Sharing {
             }
         }
         return source.isRepeatable();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** A LIMIT may break ties either way, and a sum of doubles depends on the order in which rows arrive. */
-    private static boolean isRepeatable(Node node) {
-        return switch (node) {
-            case Node.Sort sort -> !sort.dropsRows();
-            case Node.Aggregate aggregate ->
-                aggregate.calls().stream()
-                        .noneMatch(call -> call.type() == Type.DOUBLE
-                                && (call.kind() == AggregateCall.Kind.SUM || call.kind() == AggregateCall.Kind.AVG));
-            default -> true;
-        };
-=======
-    /** A LIMIT or a window may break ties either way, and a sum of doubles depends on the order in which rows arrive. */
-    private static boolean isRepeatable(Node node) {
-        return switch (node) {
-            case Node.Sort sort -> !sort.dropsRows();
-            case Node.Aggregate aggregate -> aggregate.calls().stream().noneMatch(AggregateCall::dependsOnOrder);
-            case Node.Window _, Node.Recursive _ -> false;
-            default -> true;
-        };
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 }

@@ -199,7 +199,7 @@ final class Trimmer {
                 limit.limit()));
     }
 
-    private static Trimmed expand(Plan.Expand expand, List<Integer> wanted) {
+    private Trimmed expand(Plan.Expand expand, List<Integer> wanted) {
         int width = expand.input().types().size();
         Trimmed input = trim(expand.input(), plus(Lists.filter(wanted, column -> column < width), expand.calls()));
         List<Integer> added = IntStream.rangeClosed(
@@ -209,7 +209,7 @@ final class Trimmer {
         return widened(input, new Plan.Expand(input.plan(), Lists.map(expand.calls(), input::move)), added);
     }
 
-    private static Trimmed window(Plan.Window window, List<Integer> wanted) {
+    private Trimmed window(Plan.Window window, List<Integer> wanted) {
         int width = window.input().types().size();
         List<Integer> results = Lists.filter(wanted, column -> column >= width);
         if (results.isEmpty()) {
