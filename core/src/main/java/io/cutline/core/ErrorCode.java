@@ -169,11 +169,11 @@ public enum ErrorCode {
     ENCRYPTION_REQUIRED("28000", 400, "security_exception"),
     @Tag(63)
     FORBIDDEN("42501", 403, "security_exception"),
-    @Tag(value = 120, since = 1)
+    @Tag(120)
     ROLE_NOT_FOUND("42704", 404, "resource_not_found_exception"),
-    @Tag(value = 121, since = 1)
+    @Tag(121)
     ROLE_EXISTS("42710", 400, "resource_already_exists_exception"),
-    @Tag(value = 122, since = 1)
+    @Tag(122)
     OVER_ROLE_LIMIT("53400", 429, "rejected_execution_exception"),
 
     // Transactions.

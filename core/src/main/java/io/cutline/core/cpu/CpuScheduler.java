@@ -44,9 +44,13 @@ public final class CpuScheduler {
         }
     }
 
-    /** Runs this as one more thread of the task. Until its first slice it is only an entry in a queue. */
+    /**
+     * Runs this as one more thread of the task. Until its first slice it is only an entry in a queue. If the task is the caller's
+     * own, what stops the caller's {@link Effort} stops this work too.
+     */
     public void start(Task task, Runnable work) {
-        Runner runner = new Runner(task, work);
+        boolean own = currentTask().filter(task::equals).isPresent();
+        Runner runner = new Runner(task, own ? Effort.handedOn(work) : work);
         change(runner, false, true);
     }
 

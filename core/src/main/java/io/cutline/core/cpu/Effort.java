@@ -26,13 +26,25 @@ public final class Effort {
         this.checkpoint = checkpoint;
     }
 
-    /** @param checkpoint runs on this thread only. Once it has thrown it must always throw, since some work goes on after errors */
+    /**
+     * @param checkpoint runs on this thread, and on those that it {@linkplain CpuScheduler#start starts} for its own task. Once it
+     *     has thrown it must always throw, since some work goes on after errors
+     */
     public static <T> T under(Runnable checkpoint, Supplier<T> work) {
         return ScopedValue.where(CURRENT, new Effort(checkpoint)).call(work::get);
     }
 
     public static void under(Runnable checkpoint, Runnable work) {
         ScopedValue.where(CURRENT, new Effort(checkpoint)).run(work);
+    }
+
+    /** The same work, for another thread, under the caller's checkpoint. */
+    static Runnable handedOn(Runnable work) {
+        if (!CURRENT.isBound()) {
+            return work;
+        }
+        Runnable checkpoint = CURRENT.get().checkpoint;
+        return () -> under(checkpoint, work);
     }
 
     /** For work that is done once for everyone, by whoever needs it first. */

@@ -122,7 +122,11 @@ public enum Type {
 
     /** Whether equal values can still be told apart, as 0 and -0, 1.0 and 1.00, or a month and 30 days can. */
     public boolean hasSpellings() {
-        return this == DOUBLE || this == NUMERIC || this == INTERVAL;
+        return switch (this) {
+            case REAL, DOUBLE, NUMERIC, INTERVAL -> true;
+            case BOOLEAN, SMALLINT, INTEGER, OID, BIGINT, TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, UNKNOWN, JSON -> false;
+            case BOOLEAN_ARRAY, SMALLINT_ARRAY, INTEGER_ARRAY, OID_ARRAY, BIGINT_ARRAY, NUMERIC_ARRAY, REAL_ARRAY, DOUBLE_ARRAY, TEXT_ARRAY, DATE_ARRAY, TIMESTAMP_ARRAY, TIMESTAMPTZ_ARRAY, INTERVAL_ARRAY -> element.hasSpellings();
+        };
     }
 
     public boolean isTimestamp() {
@@ -151,11 +155,5 @@ public enum Type {
         }
         throw ErrorCode.UNSUPPORTED.error(
                 isArray() ? "an array of more than one dimension" : "an array of " + sqlName, " is not supported");
-    }
-
-    /** Whether equal values can print differently, as 0 and -0 do, 1.0 and 1.00, or a month and 30 days. */
-    public boolean hasSpellings() {
-        Type scalar = scalar();
-        return scalar == DOUBLE || scalar == REAL || scalar == NUMERIC || scalar == INTERVAL;
     }
 }

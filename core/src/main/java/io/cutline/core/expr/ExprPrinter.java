@@ -1,11 +1,7 @@
 package io.cutline.core.expr;
 
-<<<<<<< HEAD
 import io.cutline.core.cpu.Effort;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.core.data.SqlArray;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.TextFormat;
 import java.util.List;
@@ -54,16 +50,10 @@ public final class ExprPrinter {
         if (value == null || type == Type.BOOLEAN) {
             return String.valueOf(value).toUpperCase(Locale.ROOT);
         }
-<<<<<<< HEAD
-        String text = shortened(TextFormat.format(type, value));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        String text = TextFormat.format(type, value);
-=======
         if (value instanceof SqlArray array && array.size() > MAX_LIST_ITEMS) {
             return "an array of " + array.size();
         }
-        String text = TextFormat.format(type, value);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        String text = shortened(TextFormat.format(type, value));
         return type.isNumber() ? text : "'" + text.replace("'", "''") + "'";
     }
 

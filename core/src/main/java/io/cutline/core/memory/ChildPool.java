@@ -1,8 +1,6 @@
 package io.cutline.core.memory;
 
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -11,7 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
  * The part of a {@link MemoryPool} that is for one use. Thread-safe, with no lock.
  *
  * <p>Work that can be refused asks first, with {@link #tryCharge}. What cannot, such as a memtable, is {@linkplain #record
- * recorded} afterwards, and its owner keeps it within the {@linkplain #allowanceBytes allowance}. What can wait has a {@link Workspace}.
+ * recorded} afterwards, and its owner keeps it within the {@linkplain #allowanceBytes allowance}.
  */
 public final class ChildPool {
     /** Gives memory back when another use needs it. */
@@ -41,17 +39,7 @@ public final class ChildPool {
     private final LongAdder revoked = new LongAdder();
     private final LongAdder refusals = new LongAdder();
     private final List<Revoker> revokers = new CopyOnWriteArrayList<>();
-<<<<<<< HEAD
     private volatile LastResort lastResort = _ -> false;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private volatile Revoker lastResort = _ -> {};
-=======
-
-    /** Those that hold or want memory here, the oldest first. */
-    final Queue<Workspace> workspaces = new ConcurrentLinkedQueue<>();
-
-    private volatile Revoker lastResort = _ -> {};
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     ChildPool(MemoryUse use, ChildPool[] family, long capacityBytes, long guaranteedBytes, long limitBytes) {
         this.use = use;
@@ -104,17 +92,12 @@ public final class ChildPool {
         if (bytes > allowanceBytes() - usedBytes()) {
             return false;
         }
-        takeBack(bytes);
-        return bytes <= freeBytes();
-    }
-
-    /** As {@link #makeRoom}, even if that cannot be enough. */
-    void takeBack(long bytes) {
         for (ChildPool other : family) {
             if (competesWith(other) && other.yieldsTo(this)) {
                 other.revoke(bytes - freeBytes());
             }
         }
+        return bytes <= freeBytes();
     }
 
     public void addRevoker(Revoker revoker) {

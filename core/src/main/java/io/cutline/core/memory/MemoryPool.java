@@ -54,8 +54,6 @@ public final class MemoryPool {
             case SQL_REQUESTS -> new Share(percent, 9 * percent / 2);
             case HTTP_REQUESTS -> new Share(8 * percent, 18 * percent);
             case WRITES -> new Share(6 * percent, MOST_WRITE_BYTES);
-            case LOGS, INDEXING -> new Share(0, heap);
-            case FLUSHED_MEMTABLES -> new Share(0, 24 * percent);
             case OFF_HEAP_COLUMNS, PROJECTIONS -> new Share(offHeap / 3, offHeap);
         });
     }

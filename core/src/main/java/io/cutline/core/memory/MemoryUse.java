@@ -24,12 +24,6 @@ public enum MemoryUse {
     HTTP_REQUESTS,
     /** Log entries that this node has proposed as a leader, until they are applied. */
     WRITES,
-    /** The entries that Raft's logs keep on the heap, and their copies while they are applied. A large one waits its turn. */
-    LOGS,
-    /** The buffers in which a large document is parsed or updated, or a memtable is flushed. Such work waits its turn. */
-    INDEXING,
-    /** Memtables that have been flushed, while scans still read them. Past the limit, the oldest scans fail. */
-    FLUSHED_MEMTABLES,
     /** In native memory. */
     OFF_HEAP_COLUMNS,
     /** In native memory. */

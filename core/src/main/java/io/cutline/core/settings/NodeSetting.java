@@ -47,21 +47,12 @@ public enum NodeSetting {
             Kind.BYTES,
             "100mb",
             "How much a node sends and receives each second to rebuild or move replicas. 0 is no limit."),
-<<<<<<< HEAD
     /**
      * The three forced modes let a test reach each way to scan on little data. They are off because {@code auto} builds
      * a projection only where it should pay: one cut a real shard's scans from 87 to 103 CPU-ms to 13 to 17, but made
      * those of small shards a few tenths of a millisecond slower. No gain from forcing was measured. Force one only in
      * tests. See journal/node-projection.md.
      */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    SPLIT_DOCUMENTS(
-            Kind.count(1),
-            "200000",
-            "With `number_of_groups` at `auto`, a group with more documents splits, if there are nodes to use."),
-    SPLIT_WRITES(Kind.count(1), "200000", "So does a group that takes more writes than this within a minute."),
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     PROJECTIONS(
             Kind.oneOf("auto", "on", "off", "random"),
             "auto",

@@ -18,9 +18,6 @@ public @interface Added {
     /** A number that no other added field of this record has ever had. */
     int tag();
 
-    /** The {@link WireLevel} of the first builds that know it. A skippable field needs none. */
-    int since() default 0;
-
     /**
      * Whether a build that does not know the field may ignore it, as it may a hint or a statistic. Otherwise that build
      * refuses a record in which the field is not empty. Leave it false if the field can change an answer or what is stored.

@@ -10,7 +10,6 @@ import java.util.SortedMap;
 final class EnumCodec<E extends Enum<E>> implements Codec<E> {
     private final Class<E> type;
     private final Map<E, Integer> tags;
-    private final int[] sinceByTag;
     private final Object[] byTag;
 
     EnumCodec(Class<E> type) {
@@ -20,16 +19,11 @@ final class EnumCodec<E extends Enum<E>> implements Codec<E> {
         constants.forEach((tag, field) -> tags.put(Enum.valueOf(type, field.getName()), tag));
         byTag = new Object[Collections.max(tags.values()) + 1];
         tags.forEach((constant, tag) -> byTag[tag] = constant);
-        sinceByTag = new int[byTag.length];
-        constants.forEach(
-                (tag, field) -> sinceByTag[tag] = field.getAnnotation(Tag.class).since());
     }
 
     @Override
     public void write(WireOut out, E value) {
-        int tag = tags.get(value);
-        out.needLevel(sinceByTag[tag]);
-        out.writeCount(tag);
+        out.writeCount(tags.get(value));
     }
 
     @Override

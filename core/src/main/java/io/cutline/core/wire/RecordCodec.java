@@ -44,7 +44,7 @@ final class RecordCodec implements Codec<Object> {
     /** {@code position} is among the constructor's parameters. */
     private record Field(int position, Method accessor, Codec<Object> codec) {}
 
-    private record AddedField(int tag, int since, boolean skippable, Field field, Object empty) {}
+    private record AddedField(int tag, boolean skippable, Field field, Object empty) {}
 
     private final Class<?> type;
     private final Field[] original;
@@ -69,7 +69,7 @@ final class RecordCodec implements Codec<Object> {
                                 .formatted(component.getName(), type.getName()));
             } else {
                 Object empty = field.codec().decode(new byte[1]);
-                byTag.put(mark.tag(), new AddedField(mark.tag(), mark.since(), mark.skippable(), field, empty));
+                byTag.put(mark.tag(), new AddedField(mark.tag(), mark.skippable(), field, empty));
             }
         }
         original = inOrder.toArray(Field[]::new);
@@ -105,10 +105,7 @@ final class RecordCodec implements Codec<Object> {
             if (!isEmpty(content)) {
                 out.writeCount(each.tag());
                 out.writeBoolean(each.skippable());
-                WireOut inner = new WireOut();
-                each.field().codec().write(inner, content);
-                out.needLevel(Math.max(each.since(), inner.level()));
-                out.writeBytes(inner.toBytes());
+                out.writeBytes(each.field().codec().encode(content));
             }
         }
     }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** A value of a sealed type is the {@link Tag} of its case, then that case's encoding. */
 final class SealedCodec implements Codec<Object> {
-    private record Case(int tag, int since, Class<?> type, Codec<Object> codec) {}
+    private record Case(int tag, Class<?> type, Codec<Object> codec) {}
 
     private final Class<?> type;
     private final Case[] cases;
@@ -13,11 +13,7 @@ final class SealedCodec implements Codec<Object> {
     SealedCodec(Class<?> type) {
         this.type = type;
         cases = Tags.cases(type).entrySet().stream()
-                .map(each -> new Case(
-                        each.getKey(),
-                        each.getValue().getAnnotation(Tag.class).since(),
-                        each.getValue(),
-                        DerivedCodecs.of(each.getValue())))
+                .map(each -> new Case(each.getKey(), each.getValue(), DerivedCodecs.of(each.getValue())))
                 .toArray(Case[]::new);
         byTag = new Case[cases[cases.length - 1].tag() + 1];
         Arrays.stream(cases).forEach(each -> byTag[each.tag()] = each);
@@ -29,7 +25,6 @@ final class SealedCodec implements Codec<Object> {
         while (!cases[i].type().isInstance(value)) {
             i++;
         }
-        out.needLevel(cases[i].since());
         out.writeCount(cases[i].tag());
         cases[i].codec().write(out, value);
     }

@@ -16,7 +16,4 @@ import java.lang.annotation.Target;
 public @interface Tag {
     /** From 0 to 16,383. Those below 128 take one byte. */
     int value();
-
-    /** The {@link WireLevel} of the first builds that know it. The tags that a type was born with need none. */
-    int since() default 0;
 }

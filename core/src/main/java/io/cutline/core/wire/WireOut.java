@@ -9,7 +9,6 @@ import java.util.function.LongConsumer;
 public final class WireOut {
     private byte[] bytes = new byte[256];
     private int size;
-    private int level;
     private final LongConsumer beforeGrowing;
 
     public WireOut() {
@@ -19,15 +18,6 @@ public final class WireOut {
     /** @param beforeGrowing is told each new capacity, and may throw */
     public WireOut(LongConsumer beforeGrowing) {
         this.beforeGrowing = beforeGrowing;
-    }
-
-    /** The {@link WireLevel} that a reader of all this needs. */
-    int level() {
-        return level;
-    }
-
-    void needLevel(int since) {
-        level = Math.max(level, since);
     }
 
     public void writeBoolean(boolean value) {

@@ -5,12 +5,8 @@ import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.value.Doubles;
 import io.cutline.core.expr.value.Intervals;
 import io.cutline.core.expr.value.Numerics;
-<<<<<<< HEAD
-import io.cutline.core.expr.value.Values;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.core.expr.value.Reals;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.core.expr.value.Values;
 import java.math.BigDecimal;
 
 /** {@code sum} and {@code avg} of numerics and intervals, and {@code sum} of reals. */
@@ -21,14 +17,10 @@ final class ObjectSum extends BoxedAccumulator {
 
     @Override
     Object combine(Object earlier, Object later) {
-<<<<<<< HEAD
-        Values.spendOn(earlier);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
         if (earlier instanceof Float sum) {
             return Reals.narrow(Doubles.add(sum, (Float) later));
         }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        Values.spendOn(earlier);
         return earlier instanceof BigDecimal sum
                 ? sum.add((BigDecimal) later)
                 : Intervals.add((Interval) earlier, (Interval) later);

@@ -2,25 +2,24 @@ package io.cutline.core.expr.eval;
 
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.SqlArray;
-import io.cutline.core.expr.value.TextTest;
 import io.cutline.core.expr.value.ValueBudget;
+import io.cutline.core.memory.Reservation;
 import java.math.BigDecimal;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 
 /** One row's arguments to a function, boxed. It serves each row of a batch in turn. */
 final class Args implements ValueBudget {
     private final Object[] values;
-    private final LongConsumer steps;
+    private final Reservation preparedRoom;
     private final Scratch scratch;
     private long usedBytes;
     private String lastPattern;
     private Object lastPrepared;
 
-    Args(Object[] values, Scratch scratch) {
+    Args(Object[] values, Scratch scratch, Reservation preparedRoom) {
         this.values = values;
         this.scratch = scratch;
-        this.steps = scratch::spend;
+        this.preparedRoom = preparedRoom;
     }
 
     /** Starts a row, beside whose value this much is already in use. */
@@ -33,26 +32,16 @@ final class Args implements ValueBudget {
         scratch.makeRoom(usedBytes + bytes);
     }
 
-    @Override
-    public void spend(long more) {
-        scratch.spend(more);
+    /** Charges for what is {@linkplain #prepared prepared}, until the batch ends. Fewer rows at a time would not lessen it. */
+    void coverPrepared(long bytes) {
+        preparedRoom.cover(bytes);
     }
 
     Object[] values() {
         return values;
     }
 
-    /** See {@link Scratch#spend}. For a function whose work can be far more than the length of its arguments. */
-    LongConsumer steps() {
-        return steps;
-    }
-
-    /** An argument as a pattern, which is prepared anew only if the row before had another. */
-    TextTest pattern(int index, Function<String, TextTest> prepare) {
-        return prepared(text(index), TextTest.class, prepare);
-    }
-
-    /** As {@link #pattern}, for anything that is made from a text alone. */
+    /** What is made from a text alone, such as a pattern. It is made anew only if the row before had another. */
     <T> T prepared(String text, Class<T> kind, Function<String, T> prepare) {
         if (!text.equals(lastPattern)) {
             lastPrepared = prepare.apply(text);

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.eval;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
@@ -12,7 +13,6 @@ import io.cutline.core.expr.value.Percentiles;
 import io.cutline.core.expr.value.Regex;
 import io.cutline.core.expr.value.TextArray;
 import io.cutline.core.expr.value.TextFormat;
-import io.cutline.core.expr.value.TextTest;
 import io.cutline.core.expr.value.ValueBudget;
 import io.cutline.core.expr.value.Values;
 import java.util.Arrays;
@@ -109,7 +109,7 @@ final class ArrayFunctions {
 
     /** The places in the array that is this argument. */
     private static IntStream places(Args a, int argument) {
-        a.spend(ObjectVector.widthOf(a.get(argument)));
+        Effort.spend(ObjectVector.widthOf(a.get(argument)));
         return IntStream.range(0, a.array(argument).size());
     }
 
@@ -161,7 +161,7 @@ final class ArrayFunctions {
             boolean unknown = false;
             for (int i = 0; i < a.array(1).size(); i++) {
                 Object element = a.array(1).get(i);
-                a.spend(1 + ObjectVector.widthOf(element));
+                Effort.spend(1 + ObjectVector.widthOf(element));
                 if (element == null || a.get(0) == null) {
                     unknown = true;
                 } else if (test.holds(a, element)) {
@@ -187,10 +187,11 @@ final class ArrayFunctions {
         return (a, element) -> {
             String pattern = (String) element;
             a.cover(BYTES_PER_PATTERN_CHAR * pattern.length());
-            a.spend(a.text(0).length() + STEPS_OF_ANY_PATTERN);
-            TextTest test =
-                    symbol.contains("~~") ? Like.compile(pattern, ignoreCase) : Regex.compile(pattern, ignoreCase);
-            return symbol.startsWith("!") != test.matches(a.text(0), a.steps());
+            Effort.spend(a.text(0).length() + STEPS_OF_ANY_PATTERN);
+            boolean matches = symbol.contains("~~")
+                    ? Like.compile(pattern, ignoreCase).matches(a.text(0))
+                    : Regex.compile(pattern, ignoreCase, a::coverPrepared).isIn(a.text(0));
+            return symbol.startsWith("!") != matches;
         };
     }
 
@@ -198,7 +199,7 @@ final class ArrayFunctions {
     private static String joined(Args a) {
         SqlArray array = a.array(0);
         StringBuilder text = null;
-        a.spend(array.size());
+        Effort.spend(array.size());
         for (int i = 0; i < array.size(); i++) {
             Object element = array.get(i);
             String piece = element != null

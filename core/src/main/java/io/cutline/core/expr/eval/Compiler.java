@@ -28,16 +28,12 @@ final class Compiler {
     }
 
     static Node compile(Expr expr) {
-<<<<<<< HEAD
-        Effort.step();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
         return compile(expr, true);
     }
 
     /** @param byCode false within a condition that is already evaluated {@link ByCode} */
     private static Node compile(Expr expr, boolean byCode) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        Effort.step();
         return switch (expr) {
             case Expr.Ref ref -> rows -> rows.column(ref.index());
             case Expr.Literal literal -> new Constant(literal.single());
@@ -82,7 +78,6 @@ final class Compiler {
             case EQ, NE, LT, LE, GT, GE -> new Comparison(call.op(), args.get(0), args.get(1));
             case IS_NULL, IS_NOT_NULL -> rows -> testNull(args.getFirst().evaluate(rows), call.op() == Op.IS_NULL);
             case IN -> InList.of(args.getFirst(), args.subList(1, args.size()));
-            case REGEX, IREGEX -> RegexMatch.of(call, args);
             case CASE -> Choice.caseOf(call.type(), args);
             case COALESCE -> Choice.coalesce(call.type(), args);
             case FAILS -> new Trial(args.getFirst());

@@ -8,16 +8,12 @@ import java.util.Arrays;
 record Constant(Vector single) implements Node {
     @Override
     public Vector evaluate(Rows rows) {
-<<<<<<< HEAD
         rows.spend();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
         if (single instanceof DoubleVector number && !number.isNull(0)) {
             double[] values = new double[rows.count()];
             Arrays.fill(values, number.values()[0]);
             return new DoubleVector(values, null);
         }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return single.gather(new int[rows.count()], rows.count());
     }
 }

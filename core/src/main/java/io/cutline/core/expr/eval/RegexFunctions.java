@@ -2,17 +2,25 @@ package io.cutline.core.expr.eval;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
+import io.cutline.core.expr.value.Regex;
 import io.cutline.core.expr.value.RegexSearch;
 import io.cutline.core.expr.value.RegexSearch.Matches;
 import java.util.Optional;
 
-/** The {@code regexp_} functions. Their first arguments are the text and the pattern. */
+/**
+ * {@code ~}, {@code ~*} and the {@code regexp_} functions. Their first arguments are the text and the pattern.
+ *
+ * <p>A pattern of a few characters can compile to many megabytes, and a statement can have any number of patterns. So each is
+ * compiled anew for each batch, and is charged for as long as it is in use.
+ */
 final class RegexFunctions {
     private RegexFunctions() {}
 
     static Optional<Body> find(Expr.Call call) {
         Body body = switch (call.op()) {
+            case REGEX, IREGEX -> test(call);
             case REGEXP_LIKE -> a -> matches(a, 1, flags(a, 2), false).next();
             case REGEXP_COUNT -> a -> count(matches(a, number(a, 2, 1), flags(a, 3), false));
             case REGEXP_INSTR -> RegexFunctions::place;
@@ -29,9 +37,18 @@ final class RegexFunctions {
         return Optional.ofNullable(body);
     }
 
+    private static Body test(Expr.Call call) {
+        boolean ignoreCase = call.op() == Op.IREGEX;
+        if (call.arg(1) instanceof Expr.Literal literal && literal.value() instanceof String pattern) {
+            Regex.check(pattern, ignoreCase);
+        }
+        return a -> a.prepared(a.text(1), Regex.class, pattern -> Regex.compile(pattern, ignoreCase, a::coverPrepared))
+                .isIn(a.text(0));
+    }
+
     private static Matches matches(Args a, long start, String flags, boolean mayBeGlobal) {
         String key = flags.length() + ":" + flags + a.text(1);
-        return a.prepared(key, RegexSearch.class, _ -> RegexSearch.compile(a.text(1), flags, mayBeGlobal))
+        return a.prepared(key, RegexSearch.class, _ -> RegexSearch.compile(a.text(1), flags, mayBeGlobal, a::coverPrepared))
                 .in(a.text(0), start, a);
     }
 

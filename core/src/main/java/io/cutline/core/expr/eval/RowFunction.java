@@ -12,6 +12,7 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.value.Casts;
 import io.cutline.core.expr.value.Strings;
 import io.cutline.core.expr.value.Values;
+import io.cutline.core.memory.Reservation;
 import io.cutline.core.wire.Tags;
 import java.util.Arrays;
 import java.util.List;
@@ -97,6 +98,12 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
         if (rows.count() > 1 && args.stream().allMatch(Constant.class::isInstance)) {
             return new Constant(evaluate(rows.subset(new int[1], 1))).evaluate(rows);
         }
+        try (Reservation preparedRoom = rows.scratch().apart()) {
+            return evaluate(rows, preparedRoom);
+        }
+    }
+
+    private Vector evaluate(Rows rows, Reservation preparedRoom) {
         Scratch scratch = rows.scratch();
         long heldBefore = scratch.heldBytes();
         scratch.hold((long) Long.BYTES * rows.count() * args.size());
@@ -104,7 +111,7 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
         Arrays.setAll(columns, i -> args.get(i).evaluate(rows));
         long argumentBytes = scratch.heldBytes() - heldBefore;
         boolean makesObjects = type.storage() == Type.Storage.OBJECT;
-        Args current = new Args(new Object[columns.length], scratch);
+        Args current = new Args(new Object[columns.length], scratch, preparedRoom);
         VectorBuilder result = new VectorBuilder(type, rows.count());
         long madeBytes = 0;
         long roomBytes = 0;
@@ -129,7 +136,6 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
                 roomBytes = neededBytes + ROOM_AHEAD_BYTES;
                 scratch.makeRoom(roomBytes);
             }
-            scratch.spend(chars);
             current.start(neededBytes);
             Object value = body.apply(current);
             if (makesObjects) {

@@ -17,7 +17,6 @@ public final class Scratch {
     private static final int MOST_KEPT_BYTES = 64 << 10;
 
     private static final int SHRINK_FACTOR = 4;
-    private static final long STEPS_PER_CHECKPOINT = 1 << 20;
 
     /** Ends an attempt at several rows. Expressions have no effects, so nothing needs undoing. */
     private static final class TooManyRows extends RuntimeException {
@@ -37,7 +36,6 @@ public final class Scratch {
     private boolean severalRows;
     private long heldBytes;
     private long peakBytes;
-    private long steps;
     private final IdentityHashMap<ByCode, ByCode.Verdicts> verdicts = new IdentityHashMap<>(0);
     private int keptBytes;
 
@@ -99,19 +97,9 @@ public final class Scratch {
         heldBytes += bytes;
     }
 
-<<<<<<< HEAD
     /** For memory that fewer rows at a time would not lessen. */
     Reservation apart() {
         return new Reservation(account);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    /** Counts work, in steps such as a look at one character, so that a long evaluation can be cancelled. */
-    public void spend(long moreSteps) {
-        steps += moreSteps;
-        if (steps >= STEPS_PER_CHECKPOINT) {
-            steps = 0;
-            account.checkpoint();
-        }
     }
 
     ByCode.Verdicts verdictsOf(ByCode condition) {
@@ -123,7 +111,6 @@ public final class Scratch {
         boolean fits = bytes <= MOST_KEPT_BYTES - keptBytes;
         keptBytes += fits ? bytes : 0;
         return fits;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     long heldBytes() {

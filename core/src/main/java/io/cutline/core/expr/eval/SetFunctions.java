@@ -40,9 +40,9 @@ public final class SetFunctions {
     }
 
     private static Iterator<SqlArray> matches(String text, String pattern, String flags, ValueBudget budget) {
-        budget.cover(RegexSearch.sizeInBytes(pattern));
-        budget.spend(RegexSearch.sizeInBytes(pattern));
-        RegexSearch.Matches matches = RegexSearch.compile(pattern, flags, true).in(text, 1, budget);
+        long patternBytes = Regex.bytesToSearch(pattern);
+        RegexSearch.Matches matches = RegexSearch.compile(pattern, flags, true, budget::cover)
+                .in(text, 1, bytes -> budget.cover(patternBytes + bytes));
         return Stream.generate(() -> matches.next() ? matches.groups() : null)
                 .takeWhile(Objects::nonNull)
                 .limit(flags.contains("g") ? Long.MAX_VALUE : 1)

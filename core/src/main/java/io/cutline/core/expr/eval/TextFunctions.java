@@ -5,16 +5,8 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
 import io.cutline.core.expr.value.Like;
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import io.cutline.core.expr.value.Regex;
-=======
-import io.cutline.core.expr.value.Regex;
-import io.cutline.core.expr.value.RegexSearch;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.expr.value.Strings;
 import io.cutline.core.expr.value.TextFormat;
-import io.cutline.core.expr.value.TextTest;
 import io.cutline.core.expr.value.Words;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
@@ -28,22 +20,15 @@ final class TextFunctions {
     /** The largest pattern that is kept with its expression, where no account is charged for it. */
     private static final int LARGEST_KEPT_PATTERN = 4096;
 
-    /** What RE2 holds for an instruction, as so many characters. */
-    private static final int CHARS_PER_INSTRUCTION = 40;
+    private interface TextTest {
+        boolean matches(String text);
+    }
 
     private TextFunctions() {}
 
     static Optional<Body> find(Expr.Call call) {
         Body body = switch (call.op()) {
-<<<<<<< HEAD
             case LIKE, ILIKE -> test(call, pattern -> Like.compile(pattern, call.op() == Op.ILIKE)::matches);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            case LIKE, ILIKE -> test(call, pattern -> Like.compile(pattern, call.op() == Op.ILIKE)::matches);
-            case REGEX, IREGEX -> test(call, pattern -> Regex.compile(pattern, call.op() == Op.IREGEX));
-=======
-            case LIKE, ILIKE -> test(call, pattern -> Like.compile(pattern, call.op() == Op.ILIKE));
-            case REGEX, IREGEX -> test(call, pattern -> Regex.compile(pattern, call.op() == Op.IREGEX));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             case MATCH -> test(call, TextFunctions::hasAnyWordOf);
             case LIKE_ESCAPE -> a -> Like.withBackslashes(a.text(0), a.text(1));
             case APPEND -> a -> a.text(0) + a.text(1);
@@ -91,19 +76,6 @@ final class TextFunctions {
                 isPreparedOnce(call) ? null : a -> 3L * a.text(1).length();
             // Each distinct word is three objects.
             case MATCH -> isPreparedOnce(call) ? null : a -> 5L * a.text(1).length();
-            case REGEX, IREGEX -> isPreparedOnce(call) ? null : a -> CHARS_PER_INSTRUCTION * Regex.size(a.text(1));
-            case REGEXP_LIKE,
-                    REGEXP_COUNT,
-                    REGEXP_INSTR,
-                    REGEXP_SUBSTR,
-                    REGEXP_REPLACE,
-                    REGEXP_MATCH,
-                    REGEXP_SPLIT_TO_ARRAY -> {
-                long known = call.arg(1) instanceof Expr.Literal literal && literal.value() instanceof String pattern
-                        ? RegexSearch.sizeInBytes(pattern)
-                        : -1;
-                yield a -> (known < 0 ? RegexSearch.sizeInBytes(a.text(1)) : known) / 4;
-            }
             // Each character of a template may become an object.
             case TO_CHAR, PARSE_TIME -> a -> 24L * a.text(1).length();
             case TRANSLATE -> a -> Strings.growthOfTranslate(a.text(0), a.text(1));
@@ -124,23 +96,21 @@ final class TextFunctions {
     private static Body test(Expr.Call call, Function<String, TextTest> prepare) {
         if (isPreparedOnce(call)) {
             TextTest prepared = prepare.apply((String) ((Expr.Literal) call.arg(1)).value());
-            return a -> prepared.matches(a.text(0), a.steps());
+            return a -> prepared.matches(a.text(0));
         }
-        return a -> a.pattern(1, prepare).matches(a.text(0), a.steps());
+        return a -> a.prepared(a.text(1), TextTest.class, prepare).matches(a.text(0));
     }
 
-    /** A literal pattern is, unless it would take much memory, or far more than its text. */
+    /** A literal pattern is, unless it would take much memory. */
     private static boolean isPreparedOnce(Expr.Call call) {
-        if (!(call.arg(1) instanceof Expr.Literal literal && literal.value() instanceof String pattern)) {
-            return false;
-        }
-        boolean regex = call.op() == Op.REGEX || call.op() == Op.IREGEX;
-        return regex ? Regex.size(pattern) <= 4L * pattern.length() : pattern.length() <= LARGEST_KEPT_PATTERN;
+        return call.arg(1) instanceof Expr.Literal literal
+                && literal.value() instanceof String pattern
+                && pattern.length() <= LARGEST_KEPT_PATTERN;
     }
 
     private static TextTest hasAnyWordOf(String words) {
         Set<String> wanted = Words.distinct(words);
-        return (text, _) -> Words.anyMatch(text, wanted::contains);
+        return text -> Words.anyMatch(text, wanted::contains);
     }
 
     private static String join(String separator, Expr.Call call, Args a, int first) {

@@ -20,13 +20,7 @@ public final class Instants {
 
     /** Notes that a column holds these values, or what an aggregate makes of them, and returns it. */
     public <T extends Expr> T define(T column, List<? extends Expr> sources) {
-<<<<<<< HEAD
         if (!hasNoZone(column)) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (column.type() != Type.TIMESTAMP) {
-=======
-        if (column.type().scalar() != Type.TIMESTAMP) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             return column;
         } else if (sources.stream().anyMatch(this::isOfField)) {
             meet(sources);
@@ -39,7 +33,6 @@ public final class Instants {
         return column;
     }
 
-<<<<<<< HEAD
     public boolean isInstant(Expr expr) {
         return expr.type() == Type.TIMESTAMP && isOfField(expr);
     }
@@ -47,15 +40,6 @@ public final class Instants {
     private boolean isOfField(Expr expr) {
         return hasNoZone(expr)
                 && !local.containsKey(expr)
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    boolean isInstant(Expr expr) {
-        return expr.type() == Type.TIMESTAMP
-                && !local.contains(expr)
-=======
-    boolean isInstant(Expr expr) {
-        return expr.type().scalar() == Type.TIMESTAMP
-                && !local.contains(expr)
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 && switch (expr) {
                     case Expr.Ref _, Expr.Subresult _ -> true;
                     case Expr.Call call -> call.args().stream().anyMatch(this::isOfField);

@@ -17,12 +17,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-<<<<<<< HEAD
-import java.util.function.IntPredicate;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import java.util.Set;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -316,7 +312,6 @@ public final class Typing {
         return Exprs.or(tests);
     }
 
-<<<<<<< HEAD
     /** Tests for the first of these being one of the rest, which have its type. */
     private List<Expr> among(List<Expr> alike) {
         List<Expr> constants = new ArrayList<>(alike.subList(0, 1));
@@ -338,8 +333,8 @@ public final class Typing {
 
     private static boolean readsColumn(Expr item) {
         return Exprs.anyMatch(item, Expr.Ref.class::isInstance);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
     /** {@code ARRAY[...]}. */
     public Expr array(List<Expr> items) {
         if (items.isEmpty()) {
@@ -384,7 +379,6 @@ public final class Typing {
                 coerce(value, type),
                 coerce(array, type.array()),
                 new Expr.Literal(Type.TEXT, symbol));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** @param escape null when there is no ESCAPE clause */

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.cpu.Effort;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -72,7 +73,7 @@ public final class JsonText {
     public static String path(String json, SqlArray path, ValueBudget budget) {
         String part = json;
         for (int i = 0; i < path.size() && part != null; i++) {
-            budget.spend(part.length());
+            Effort.spend(part.length());
             if (!(path.get(i) instanceof String step)) {
                 return null;
             }

@@ -3,10 +3,9 @@ package io.cutline.core.expr.value;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 
 /** A LIKE pattern whose escape character is the backslash. Matching is linear, except that a piece after a {@code %} that has a {@code _} may take its length times the text's. */
-public final class Like implements TextTest {
+public final class Like {
     private static final int ANY_ONE = -1;
     private static final int ANY_RUN = -2;
     private static final int DANGLING_ESCAPE = -3;
@@ -80,16 +79,15 @@ public final class Like implements TextTest {
         return result.toString();
     }
 
-    @Override
-    public boolean matches(String text, LongConsumer steps) {
+    public boolean matches(String text) {
         if (!ignoreCase || clue.length() > Needle.LONGEST_PLAIN) {
             String folded = ignoreCase ? Strings.lower(text) : text;
-            return Needle.find(folded, clue, 0) >= 0 && matchesExactly(folded, steps);
+            return Needle.find(folded, clue, 0) >= 0 && matchesExactly(folded);
         }
         boolean possible = clue.isEmpty()
                 || hasClueFrom(clue.charAt(0), text)
                 || hasClueFrom(Character.toUpperCase(clue.charAt(0)), text);
-        return possible && matchesExactly(Strings.lower(text), steps);
+        return possible && matchesExactly(Strings.lower(text));
     }
 
     /** May err towards true, since Java ignores the case of more letters than the C collation does. */
@@ -110,7 +108,7 @@ public final class Like implements TextTest {
     }
 
     /** On a mismatch, only the latest {@code %} need take one more character: earlier ones could gain nothing. */
-    private boolean matchesExactly(String text, LongConsumer steps) {
+    private boolean matchesExactly(String text) {
         int token = 0;
         int position = 0;
         int afterRun = -1;
@@ -139,14 +137,7 @@ public final class Like implements TextTest {
                 token++;
                 position += Character.charCount(character);
             } else if (afterRun >= 0) {
-<<<<<<< HEAD
                 spendOnRetry(text, token - afterRun);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-                if (token - afterRun > Needle.LONGEST_PLAIN) {
-                    steps.accept(token - afterRun);
-                }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 token = afterRun;
                 runEnd += Character.charCount(text.codePointAt(runEnd));
                 position = runEnd;

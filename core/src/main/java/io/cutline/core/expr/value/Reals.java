@@ -4,7 +4,6 @@ import io.cutline.core.data.Type;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.List;
 
 /** Arithmetic on reals. It is done on doubles, which have digits enough that rounding twice changes nothing. */
 public final class Reals {
@@ -24,25 +23,6 @@ public final class Reals {
         return Float.isFinite(value)
                 ? Numerics.of(new BigDecimal(value).round(NUMERIC_DIGITS).stripTrailingZeros())
                 : Numerics.of(value);
-    }
-
-    /** The fewest digits that are nearer to this real than to any other. Java's may lie just halfway, and are at least two. */
-    static String shortestDigits(float value) {
-        float magnitude = Math.abs(value);
-        if (!Float.isFinite(value) || value == 0) {
-            return Float.toString(value);
-        }
-        BigDecimal exact = new BigDecimal(magnitude);
-        BigDecimal low = new BigDecimal(((double) magnitude + Math.nextDown(magnitude)) / 2);
-        BigDecimal high = new BigDecimal(magnitude + Math.ulp(magnitude) / 2.0);
-        for (int digits = 1; ; digits++) {
-            for (RoundingMode mode : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP)) {
-                BigDecimal rounded = exact.round(new MathContext(digits, mode));
-                if (rounded.compareTo(low) > 0 && rounded.compareTo(high) < 0) {
-                    return rounded.toString();
-                }
-            }
-        }
     }
 
     static float checked(float result, boolean mayBeInfinite, boolean mayBeZero) {

@@ -5,20 +5,11 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-<<<<<<< HEAD
 import io.cutline.core.cpu.Effort;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import java.util.function.Predicate;
-=======
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.function.LongConsumer;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
 /**
  * The regular expressions that mean the same in PostgreSQL and in RE2, whose matching takes linear time. The others are
@@ -28,13 +19,13 @@ public final class Regex {
     private static final int MAX_LENGTH = 1000;
 
     /** RE2 writes out each counted repetition, so nested ones multiply. */
-    private static final long MAX_SIZE = 10_000;
-
-    /** A match that cannot take more steps than this runs on the text itself, which is faster. */
-    private static final long UNCOUNTED_STEPS = 1 << 20;
+    private static final long MAX_WRITTEN_OUT = 1_000_000;
 
     /** An instruction, its places in the matcher's two queues, and a thread in each. */
     private static final long BYTES_PER_INSTRUCTION = 200;
+
+    /** Its two places, in each of those threads. */
+    private static final long BYTES_PER_GROUP = 16;
 
     /** A match that cannot take more steps than this runs on the text itself, which is faster. */
     private static final long UNCOUNTED_STEPS = 1 << 18;
@@ -45,7 +36,6 @@ public final class Regex {
     private static final Pattern READ_OTHERWISE =
             Pattern.compile("\\\\[^dDsSwWnrtf]|\\(\\?[^:]|\\[[.=]|\\[:[<>^]|\\{\\d+(,\\d*([^\\d}]|$)|[^\\d,}]|$)");
 
-<<<<<<< HEAD
     private static final String RANGE_END = "(?:-(?:\\\\.|[^\\]]))?";
 
     /** It must end where RE2 ends it. There a {@code [} that ends a range begins no named class. */
@@ -65,100 +55,88 @@ public final class Regex {
     /** What stands for each between brackets. */
     private static final Map<String, String> CLASSES =
             Map.of("\\s", "[:space:]", "\\S", "[:^space:]", "[:cntrl:]", "\\x80-\\x9f[:cntrl:]");
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private static final Pattern COUNT = Pattern.compile("\\{(?:\\d+,)?(\\d+),?\\}");
-=======
-    /** A count, whose upper bound is the group; or an escape, a class or a character. */
-    private static final Pattern ITEM = Pattern.compile(
-            "\\{(?:\\d+,)?(\\d+),?\\}|\\\\.|\\[\\^?\\]?(?:\\[:[a-z]+:\\]|\\\\.|[^\\]])*\\]|.", Pattern.DOTALL);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
-    private Regex() {}
+    private final Pattern compiled;
+    private final boolean ignoreCase;
 
-<<<<<<< HEAD
+    /** The most work for one character of a text. */
+    private final long stepsPerChar;
+
+    private Regex(Pattern compiled, boolean ignoreCase, long stepsPerChar) {
+        this.compiled = compiled;
+        this.ignoreCase = ignoreCase;
+        this.stepsPerChar = stepsPerChar;
+    }
+
     /**
-     * Tests whether any part of a text matches.
+     * For testing whether it {@linkplain #isIn is in} a text.
      *
      * @param room is first told how many bytes that takes, and throws if it may not
      */
-    public static Predicate<String> compile(String pattern, boolean ignoreCase, LongConsumer room) {
+    public static Regex compile(String pattern, boolean ignoreCase, LongConsumer room) {
         long size = size(pattern);
         room.accept(size * BYTES_PER_INSTRUCTION);
         Effort.spend(size * BYTES_PER_INSTRUCTION);
-        Pattern compiled = parse(pattern, ignoreCase);
-        return given -> {
-            String text = ignoreCase ? withoutFoldingSigns(given) : given;
-            long mostSteps = size * text.length();
-            if (mostSteps > UNCOUNTED_STEPS) {
-                return compiled.matcher(new Counted(text, size)).find();
-            }
-            Effort.spend(mostSteps);
-            return compiled.matcher(text).find();
-        };
-    }
-
-    /** Raises the pattern's error, if that can be found in little memory. */
-    public static void check(String pattern, boolean ignoreCase) {
-        if (size(pattern) <= MAX_LENGTH) {
-            compile(pattern, ignoreCase, _ -> {});
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** Tests whether any part of a text matches. */
-    public static Predicate<String> compile(String pattern, boolean ignoreCase) {
-        if (pattern.length() > MAX_LENGTH || writtenOutLength(pattern) > MAX_WRITTEN_OUT) {
-            throw ErrorCode.TOO_COMPLEX.error("the regular expression is too large");
-=======
-    /** Tests whether any part of a text matches. */
-    public static TextTest compile(String pattern, boolean ignoreCase) {
-        int size = (int) size(pattern);
-        Pattern compiled = checked(pattern, ignoreCase, 0);
-        return (text, steps) -> matcher(compiled, size, text, steps).find();
+        return new Regex(parse(pattern, ignoreCase, 0), ignoreCase, size);
     }
 
     /**
      * For finding where the matches are. PostgreSQL takes the longest, or the shortest if the first quantifier is not greedy. RE2 can
      * do the first. Its usual choice is the second if no quantifier is greedy and there is no alternative.
      */
-    public static RegexSearch search(String pattern, boolean ignoreCase) {
-        int size = (int) size(pattern);
+    static Regex forSearch(String pattern, boolean ignoreCase, LongConsumer room) {
+        long bytes = bytesToSearch(pattern);
+        room.accept(bytes);
+        Effort.spend(bytes);
         int quantifiers = 0;
         int lazy = 0;
         String last = "";
         for (var item = ITEM.matcher(pattern); item.find(); last = item.group()) {
-            if (item.group().equals("?") && (last.startsWith("{") || (!last.isEmpty() && "*+?".contains(last)))) {
+            if (item.group().equals("?") && QUANTIFIER.matches(last)) {
                 lazy++;
             } else if ("*+?|".contains(item.group())
                     ? !last.equals("(") || item.group().equals("|")
                     : item.group(1) != null) {
                 quantifiers++;
             }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
-<<<<<<< HEAD
-    }
-
-    private static Pattern parse(String pattern, boolean ignoreCase) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
         if (lazy > 0 && lazy < quantifiers) {
             throw unsupported(pattern);
         }
-        Pattern compiled = checked(pattern, ignoreCase, lazy == 0 ? Pattern.LONGEST_MATCH : 0);
-        // Each search may read on to the end of the text, so all are counted. Each thread of a match copies its groups.
-        return new RegexSearch((text, steps) ->
-                compiled.matcher(new Counted(text, size * (1 + compiled.groupCount() / 8), steps)));
+        Pattern compiled = parse(pattern, ignoreCase, lazy == 0 ? Pattern.LONGEST_MATCH : 0);
+        // Each thread of a match copies its groups.
+        return new Regex(compiled, ignoreCase, size(pattern) * (1 + compiled.groupCount() / 8));
     }
 
-    private static Matcher matcher(Pattern compiled, int size, String text, LongConsumer steps) {
-        long mostSteps = (long) size * text.length();
+    /** The most that it takes to compile a pattern and to find its groups. */
+    public static long bytesToSearch(String pattern) {
+        long groups = pattern.chars().filter(c -> c == '(').count();
+        return size(pattern) * (2 * BYTES_PER_INSTRUCTION + BYTES_PER_GROUP * groups);
+    }
+
+    /** Whether any part of the text matches. */
+    public boolean isIn(String text) {
+        long mostSteps = stepsPerChar * text.length();
         if (mostSteps > UNCOUNTED_STEPS) {
-            return compiled.matcher(new Counted(text, size, steps));
+            return matcher(text).find();
         }
-        steps.accept(mostSteps);
-        return compiled.matcher(text);
+        Effort.spend(mostSteps);
+        return compiled.matcher(withoutFoldingSigns(text)).find();
     }
 
-    private static Pattern checked(String pattern, boolean ignoreCase, int flags) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    /** Each of its searches may read on to the end of the text, so all are counted. Take only places from it, and no text. */
+    Matcher matcher(String text) {
+        return compiled.matcher(new Counted(withoutFoldingSigns(text), stepsPerChar));
+    }
+
+    /** Raises the pattern's error, if that can be found in little memory. */
+    public static void check(String pattern, boolean ignoreCase) {
+        if (size(pattern) <= MAX_LENGTH) {
+            compile(pattern, ignoreCase, _ -> {});
+        }
+    }
+
+    private static Pattern parse(String pattern, boolean ignoreCase, int flags) {
         // The C collation knows the case of ASCII letters only, and RE2 of all.
         if (READ_OTHERWISE
                         .matcher(ESCAPED_SIGN.matcher(pattern).replaceAll("_"))
@@ -167,23 +145,15 @@ public final class Regex {
             throw unsupported(pattern);
         }
         try {
-<<<<<<< HEAD
-            return Pattern.compile(respelled(pattern), Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            Pattern compiled = Pattern.compile(pattern, Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
-            return text -> compiled.matcher(text).find();
-=======
-            return Pattern.compile(pattern, flags | Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            return Pattern.compile(respelled(pattern), flags | Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
         } catch (PatternSyntaxException _) {
             throw unsupported(pattern);
         }
     }
 
-<<<<<<< HEAD
     /** RE2 takes the Kelvin sign for a k and the long s for an s. To a pattern in ASCII, any other sign beyond it is as good. */
-    private static String withoutFoldingSigns(String text) {
-        return text.replace('\u212A', '\u00A7').replace('\u017F', '\u00A7');
+    private String withoutFoldingSigns(String text) {
+        return ignoreCase ? text.replace('\u212A', '\u00A7').replace('\u017F', '\u00A7') : text;
     }
 
     /** To RE2 a count with a leading zero is plain text, a vertical tab is no space, and no control character is beyond ASCII. */
@@ -206,20 +176,7 @@ public final class Regex {
             afterAnchor = !inBrackets && (piece.equals("^") || piece.equals("$"));
             boolean opens = pieces.group(1) != null;
             inBrackets = inBrackets ? !(piece.equals("]") || (opens && piece.endsWith("]"))) : opens;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** It errs upwards, by taking all repetitions to be nested. */
-    private static double writtenOutLength(String pattern) {
-        double length = pattern.length();
-        for (var counts = COUNT.matcher(pattern); counts.find(); ) {
-            length *= Math.max(1, Double.parseDouble(counts.group(1)));
-=======
-    /** About how many instructions the pattern compiles to. */
-    public static long size(String pattern) {
-        if (pattern.length() > MAX_LENGTH) {
-            throw tooLarge();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
-<<<<<<< HEAD
         return result.toString();
     }
 
@@ -261,42 +218,6 @@ public final class Regex {
         @Override
         public char charAt(int index) {
             Effort.spend(size);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return length;
-=======
-        Deque<Long> enclosing = new ArrayDeque<>();
-        long size = 0;
-        long lastItem = 0;
-        for (var item = ITEM.matcher(pattern); item.find(); ) {
-            if (item.group(1) != null) {
-                long times = Math.clamp((long) Double.parseDouble(item.group(1)), 1, MAX_SIZE);
-                // Each copy may be optional, which takes an instruction of its own.
-                size += times * (lastItem + 1) - lastItem;
-                lastItem = times * (lastItem + 1);
-            } else if (item.group().equals("(")) {
-                enclosing.push(size);
-                size = 0;
-                lastItem = 0;
-            } else if (item.group().equals(")") && !enclosing.isEmpty()) {
-                lastItem = size + 2;
-                size = enclosing.pop() + lastItem;
-            } else {
-                lastItem = "*+?".contains(item.group()) ? lastItem + 1 : 1;
-                size++;
-            }
-            if (size > MAX_SIZE) {
-                throw tooLarge();
-            }
-        }
-        return size;
-    }
-
-    /** A text that counts what is read of it. The matcher may run every instruction for each character. */
-    private record Counted(String text, int size, LongConsumer steps) implements CharSequence {
-        @Override
-        public char charAt(int index) {
-            steps.accept(size);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             return text.charAt(index);
         }
 

@@ -1,35 +1,25 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.cpu.Effort;
 import com.google.re2j.Matcher;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.SqlArray;
-import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** A compiled regular expression, and what the {@code regexp_} functions make of its matches. Places count from 1. */
 public final class RegexSearch {
-    /** A compiled instruction, and a thread of the matcher with two places for each group. */
-    private static final long BYTES_PER_INSTRUCTION = 400;
+    private final Regex regex;
 
-    private static final long BYTES_PER_GROUP = 16;
-
-    private final BiFunction<String, LongConsumer, Matcher> matchers;
-
-    RegexSearch(BiFunction<String, LongConsumer, Matcher> matchers) {
-        this.matchers = matchers;
+    private RegexSearch(Regex regex) {
+        this.regex = regex;
     }
 
-    /** The most that compiling and running a pattern takes. */
-    public static long sizeInBytes(String pattern) {
-        return Regex.size(pattern)
-                * (BYTES_PER_INSTRUCTION
-                        + BYTES_PER_GROUP
-                                * pattern.chars().filter(c -> c == '(').count());
-    }
-
-    /** @param mayBeGlobal whether the function takes the flag {@code g} */
-    public static RegexSearch compile(String pattern, String flags, boolean mayBeGlobal) {
+    /**
+     * @param mayBeGlobal whether the function takes the flag {@code g}
+     * @param room see {@link Regex#compile}
+     */
+    public static RegexSearch compile(String pattern, String flags, boolean mayBeGlobal, LongConsumer room) {
         flags.chars().forEach(flag -> {
             if ("bemnpqwx".indexOf(flag) >= 0) {
                 throw ErrorCode.UNSUPPORTED.error(
@@ -38,7 +28,7 @@ public final class RegexSearch {
                 throw ErrorCode.BAD_REQUEST.error("invalid regular expression option: \"", (char) flag, "\"");
             }
         });
-        return Regex.search(pattern, flags.lastIndexOf('i') > flags.lastIndexOf('c'));
+        return new RegexSearch(Regex.forSearch(pattern, flags.lastIndexOf('i') > flags.lastIndexOf('c'), room));
     }
 
     public Matches in(String text, long start, ValueBudget budget) {
@@ -55,7 +45,7 @@ public final class RegexSearch {
         private Matches(String text, long start, ValueBudget budget) {
             this.text = text;
             this.budget = budget;
-            matcher = matchers.apply(text, budget::spend);
+            matcher = regex.matcher(text);
             from = start == 1
                     ? 0
                     : start - 1 > Strings.length(text)
@@ -64,6 +54,7 @@ public final class RegexSearch {
         }
 
         public boolean next() {
+            Effort.step();
             if (from > text.length() || !matcher.find(from)) {
                 from = text.length() + 1;
                 return false;
@@ -90,7 +81,8 @@ public final class RegexSearch {
         }
 
         public String group(long group) {
-            return matcher.group(index(group));
+            int start = matcher.start(index(group));
+            return start < 0 ? null : text.substring(start, matcher.end(index(group)));
         }
 
         /** Of a group's first character, or of the one after its last. */
@@ -101,7 +93,7 @@ public final class RegexSearch {
         /** The groups of this match, or the match itself if the pattern has none. */
         public SqlArray groups() {
             TextArray groups = new TextArray(budget);
-            IntStream.rangeClosed(index(1), matcher.groupCount()).forEach(group -> groups.add(matcher.group(group)));
+            IntStream.rangeClosed(index(1), matcher.groupCount()).forEach(group -> groups.add(group(group)));
             return groups.build();
         }
 
@@ -135,7 +127,7 @@ public final class RegexSearch {
         }
 
         private void substitute(StringBuilder result, String replacement) {
-            budget.spend(replacement.length());
+            Effort.spend(replacement.length());
             for (int i = 0; i < replacement.length(); i++) {
                 char escaped =
                         replacement.charAt(i) == '\\' && i + 1 < replacement.length() ? replacement.charAt(i + 1) : ' ';

@@ -148,24 +148,14 @@ public final class Strings {
 
     public static String translate(String text, String from, String to) {
         StringBuilder result = new StringBuilder(text.length());
-<<<<<<< HEAD
-        text.codePoints().mapToObj(Character::toString).forEach(character -> {
-            Effort.spend(1L + from.length() + to.length());
-            long position = position(from, character);
-            result.append(position == 0 ? character : slice(to, position - 1, position));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        text.codePoints().mapToObj(Character::toString).forEach(character -> {
-            long position = position(from, character);
-            result.append(position == 0 ? character : slice(to, position - 1, position));
-=======
         int[] replacements = to.codePoints().toArray();
         IntUnaryOperator places = placesIn(from);
         text.codePoints().forEach(character -> {
+            Effort.step();
             int place = places.applyAsInt(character);
             if (place < replacements.length) {
                 result.appendCodePoint(place < 0 ? character : replacements[place]);
             }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         });
         return result.toString();
     }

@@ -10,6 +10,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.DoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -37,8 +38,8 @@ public final class TextFormat {
             case BOOLEAN -> (Boolean) value ? "t" : "f";
             case SMALLINT, INTEGER, OID, BIGINT, TEXT, UNKNOWN, JSON -> value.toString();
             case NUMERIC -> ((BigDecimal) value).toPlainString();
-            case DOUBLE -> formatFloating((Double) value, value.toString(), 15);
-            case REAL -> formatFloating((Float) value, Reals.shortestDigits((Float) value), 6);
+            case DOUBLE -> formatFloating((Double) value, TextFormat::shortestDouble, 15);
+            case REAL -> formatFloating((Float) value, real -> shortestReal((float) real), 6);
             case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.format(type, (Long) value, zone);
             case INTERVAL -> IntervalText.format((Interval) value);
             default -> ArrayText.format((SqlArray) value, zone);
@@ -82,19 +83,13 @@ public final class TextFormat {
         };
     }
 
-    /** @param digits the shortest that read back as the same double or real */
-    private static String formatFloating(double value, String digits, int leastWithExponent) {
+    /** @param digits gives the shortest that read back as the same double or real */
+    private static String formatFloating(double value, DoubleFunction<BigDecimal> digits, int leastWithExponent) {
         if (!Double.isFinite(value)) {
             return Double.toString(value);
         }
         String sign = Math.copySign(1, value) < 0 ? "-" : "";
-<<<<<<< HEAD
-        BigDecimal shortest = shortest(Math.abs(value)).stripTrailingZeros();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        BigDecimal shortest = BigDecimal.valueOf(Math.abs(value)).stripTrailingZeros();
-=======
-        BigDecimal shortest = new BigDecimal(digits).abs().stripTrailingZeros();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        BigDecimal shortest = digits.apply(Math.abs(value)).stripTrailingZeros();
         int exponent = shortest.precision() - shortest.scale() - 1;
         if (exponent >= -4 && exponent < leastWithExponent) {
             return sign + shortest.toPlainString();
@@ -110,16 +105,26 @@ public final class TextFormat {
      * The JDK gives at least two digits, which shows in the very least doubles. And it may give a number that is half way to the
      * next double, which can be short only beyond 2^53. PostgreSQL does neither.
      */
-    private static BigDecimal shortest(double value) {
+    private static BigDecimal shortestDouble(double value) {
         BigDecimal usual = BigDecimal.valueOf(value);
         boolean tiny = value > 0 && value < 1e-320;
         if (!tiny && value < 0x1p53) {
             return usual;
         }
+        int leastDigits = tiny ? 1 : usual.stripTrailingZeros().precision();
+        return shortest(value, Math.nextDown(value), Math.ulp(value), leastDigits);
+    }
+
+    private static BigDecimal shortestReal(float value) {
+        return value == 0 ? BigDecimal.ZERO : shortest(value, Math.nextDown(value), Math.ulp(value), 1);
+    }
+
+    /** The fewest digits that are nearer to the value than to either of its neighbours. */
+    private static BigDecimal shortest(double value, double below, double stepUp, int leastDigits) {
         BigDecimal exact = new BigDecimal(value);
-        BigDecimal low = exact.add(new BigDecimal(Math.nextDown(value))).divide(BigDecimal.TWO);
-        BigDecimal high = exact.add(new BigDecimal(Math.ulp(value)).divide(BigDecimal.TWO));
-        for (int digits = tiny ? 1 : usual.stripTrailingZeros().precision(); ; digits++) {
+        BigDecimal low = exact.add(new BigDecimal(below)).divide(BigDecimal.TWO);
+        BigDecimal high = exact.add(new BigDecimal(stepUp).divide(BigDecimal.TWO));
+        for (int digits = leastDigits; ; digits++) {
             for (RoundingMode mode : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP, RoundingMode.DOWN)) {
                 BigDecimal rounded = exact.round(new MathContext(digits, mode));
                 if (rounded.compareTo(low) > 0 && rounded.compareTo(high) < 0) {

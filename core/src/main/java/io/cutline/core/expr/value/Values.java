@@ -1,11 +1,7 @@
 package io.cutline.core.expr.value;
 
-<<<<<<< HEAD
 import io.cutline.core.cpu.Effort;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.core.data.CodedText;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.LongVector;
@@ -26,11 +22,9 @@ import java.math.BigInteger;
 public final class Values {
     private static final long NULL_HASH = 0x6A09E667F3BCC909L;
 
-<<<<<<< HEAD
     /** Work on a narrower value spends no {@link Effort}: a batch of such is soon over, and their loops are hot. */
     static final int NARROW_WIDTH = 256;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+
     private record ArrayKey(SqlArray array) {
         @Override
         public boolean equals(Object other) {
@@ -42,7 +36,6 @@ public final class Values {
             return array.hashCode();
         }
     }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     private Values() {}
 
@@ -80,6 +73,7 @@ public final class Values {
         if (left == right) {
             return 0;
         }
+        spendIfWide((long) Long.BYTES * Math.min(left.size(), right.size()));
         for (int i = 0; i < Math.min(left.size(), right.size()); i++) {
             int order = left.isNull(i) || right.isNull(i)
                     ? Boolean.compare(left.isNull(i), right.isNull(i))

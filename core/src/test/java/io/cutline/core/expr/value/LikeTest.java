@@ -16,16 +16,14 @@ class LikeTest {
             Predicate<String> regex = Pattern.compile(pattern.replace("_", ".").replace("%", ".*"))
                     .asMatchPredicate();
             for (String text : strings(List.of("a", "😀"), 5)) {
-                assertThat(like.matches(text, _ -> {}))
-                        .as("%s LIKE %s", text, pattern)
-                        .isEqualTo(regex.test(text));
+                assertThat(like.matches(text)).as("%s LIKE %s", text, pattern).isEqualTo(regex.test(text));
             }
         }
     }
 
     @Test
     void endsOnAPatternThatABacktrackerWouldNeverFinish() {
-        assertThat(Like.compile("%a".repeat(100) + "b", false).matches("a".repeat(2000), _ -> {}))
+        assertThat(Like.compile("%a".repeat(100) + "b", false).matches("a".repeat(2000)))
                 .isFalse();
     }
 
@@ -40,7 +38,7 @@ class LikeTest {
                     .asMatchPredicate();
             for (String text : texts) {
                 boolean expected = regex.test(text);
-                assertThat(List.of(like.matches(text, _ -> {}), ilike.matches(Strings.upper(text), _ -> {})))
+                assertThat(List.of(like.matches(text), ilike.matches(Strings.upper(text))))
                         .as("%s LIKE %s", text, pattern)
                         .isEqualTo(List.of(expected, expected));
             }

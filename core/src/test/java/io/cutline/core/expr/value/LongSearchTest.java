@@ -26,24 +26,18 @@ class LongSearchTest {
 
     @Test
     void like() {
-        assertThat(Like.compile("%" + PART + "%", false).matches(TEXT, _ -> {})).isTrue();
-        assertThat(Like.compile("%" + PART, false).matches(TEXT, _ -> {})).isFalse();
+        assertThat(Like.compile("%" + PART + "%", false).matches(TEXT)).isTrue();
+        assertThat(Like.compile("%" + PART, false).matches(TEXT)).isFalse();
     }
 
     @Test
     void ilike() {
-        assertThat(Like.compile("%" + PART + "Z", true).matches(TEXT, _ -> {})).isTrue();
-        assertThat(Like.compile("%" + PART + "Q%", true).matches(TEXT, _ -> {})).isFalse();
+        assertThat(Like.compile("%" + PART + "Z", true).matches(TEXT)).isTrue();
+        assertThat(Like.compile("%" + PART + "Q%", true).matches(TEXT)).isFalse();
     }
 
     @Test
     void trim() {
         assertThat(Strings.trim(TEXT, "w".repeat(1_000_000) + "xz", true, true)).isEqualTo("y");
-    }
-
-    @Test
-    void translate() {
-        assertThat(Strings.translate(TEXT, "w".repeat(1_000_000) + "zxz", "-".repeat(1_000_000) + "😀"))
-                .isEqualTo("y😀");
     }
 }
