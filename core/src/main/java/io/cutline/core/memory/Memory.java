@@ -130,7 +130,7 @@ public final class Memory implements MemoryAccount, AutoCloseable {
         }
         // Another account may take what was freed for this one.
         boolean mayFit = true;
-        while (mayFit && refusal != null && refusal.byPool && !isAtFault(refusal)) {
+        while (mayFit && refusal != null && refusal.byPool() && !isAtFault(refusal)) {
             mayFit = pool.useLastResort(refusal.bytes);
             refusal = attempt(bytes, false);
         }

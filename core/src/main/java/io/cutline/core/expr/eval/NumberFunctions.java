@@ -1,5 +1,6 @@
 package io.cutline.core.expr.eval;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
@@ -39,7 +40,7 @@ final class NumberFunctions {
             case ABS -> a -> a.whole(0) < 0 ? negate(a.whole(0), type) : a.whole(0);
             case WIDTH_BUCKET ->
                 a -> {
-                    a.spend(ObjectVector.widthOf(a.get(1)));
+                    Effort.spend(ObjectVector.widthOf(a.get(1)));
                     return a.count() == 2
                             ? Buckets.among(a.get(0), a.array(1))
                             : Buckets.among(a.get(0), a.get(1), a.get(2), a.whole(3));

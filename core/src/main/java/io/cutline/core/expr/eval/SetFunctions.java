@@ -1,5 +1,6 @@
 package io.cutline.core.expr.eval;
 
+import io.cutline.core.expr.value.Regex;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.SqlArray;
