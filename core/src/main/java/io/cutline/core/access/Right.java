@@ -6,7 +6,7 @@ import java.util.Locale;
 /** What may be done to an index. Each includes those before it. */
 public enum Right {
     /** See its size and the state of its shards, and nothing that it holds. */
-    @Tag(value = 3, since = 1)
+    @Tag(3)
     MONITOR,
     /** Query it, get its documents, and see its mapping and shards. */
     @Tag(0)
