@@ -1,14 +1,10 @@
 package io.cutline.view;
 
 import io.cutline.cluster.state.IndexInfo;
-<<<<<<< HEAD
-import io.cutline.core.data.Mapping;
-import io.cutline.core.data.ObjectVector;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireOut;
@@ -42,14 +38,9 @@ record BoundQuery(Engine.Query query) {
             return Optional.empty();
         }
         Binding binding = new Binding(query.params(), TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-<<<<<<< HEAD
-        Plan plan = bind(query.plan(), binding::bind);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        Plan plan = bind(query.plan(), binding);
-=======
         Plan plan;
         try {
-            plan = bind(query.plan(), binding);
+            plan = bind(query.plan(), binding::bind);
         } catch (CutlineException e) {
             if (e.code() != ErrorCode.OUT_OF_MEMORY && e.code() != ErrorCode.TOO_COMPLEX) {
                 throw e;
@@ -57,7 +48,6 @@ record BoundQuery(Engine.Query query) {
             // Its arrays are too long, or too slow to compute, to be kept as lists.
             return Optional.empty();
         }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return MaterializedView.supports(plan) ? Optional.of(new BoundQuery(with(query, plan))) : Optional.empty();
     }
 

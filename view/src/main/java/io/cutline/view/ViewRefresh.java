@@ -132,7 +132,6 @@ final class ViewRefresh implements Pass, AutoCloseable {
         checkpoint();
         spend(ViewCosts.PER_ROW_HANDLED * rows);
         memory.add(BYTES_PER_ROW * rows);
-<<<<<<< HEAD
     }
 
     void checkpoint() {
@@ -140,27 +139,11 @@ final class ViewRefresh implements Pass, AutoCloseable {
         if (stopped.isDone()) {
             throw stopped.join();
         }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        CpuScheduler.checkpoint();
-        if (stopped.isDone()) {
-            throw stopped.join();
-        }
-        spend(ViewCosts.PER_ROW_HANDLED * rows);
-        memory.add(BYTES_PER_ROW * rows);
-=======
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     @Override
     public MemoryAccount memory() {
-        return MemoryAccount.of(memory, this::checkpoint);
-    }
-
-    private void checkpoint() {
-        CpuScheduler.checkpoint();
-        if (stopped.isDone()) {
-            throw stopped.join();
-        }
+        return memory;
     }
 
     private void spend(long more) {

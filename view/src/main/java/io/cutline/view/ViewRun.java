@@ -71,69 +71,10 @@ final class ViewRun implements Execution {
         return rows;
     }
 
-<<<<<<< HEAD
     @Override
     public void unread(Batch rows) {
         if (!reused && plainBytes <= ViewRequest.MOST_ANSWER_BYTES) {
             plainBytes -= rows.sizeInBytes();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private void start() {
-        bound = bind();
-        Optional<ViewRequest.Run> last = bound.flatMap(known -> engine.sightings.last(known.localHash()));
-        if (last.isPresent()) {
-            String owner = engine.owners
-                    .of(bound.orElseThrow())
-                    .orElse(engine.host.transport().self());
-            long askedNanos = engine.host.scheduler().nanoTime();
-            switch (ask(owner, new ViewRequest(bound.orElseThrow().query(), last.get()))) {
-                case ViewRequest.Answered rows -> {
-                    long nowNanos = engine.host.scheduler().nanoTime();
-                    if (!engine.settings.eager()) {
-                        engine.sightings.noteAnswer(bound.orElseThrow().localHash(), nowNanos - askedNanos, nowNanos);
-                    }
-                    answered = rows;
-                    answer = rows.rows().iterator();
-                    notes = Stream.concat(
-                                    Stream.of("Reuse on " + owner + ": "
-                                            + rows.stats().reuse()),
-                                    rows.analysis().stream())
-                            .toList();
-                    return;
-                }
-                case ViewRequest.Declined(String why) -> notes = List.of("No reuse on " + owner + ": " + why);
-            }
-=======
-    private void start() {
-        bound = bind();
-        Optional<ViewRequest.Run> last = bound.flatMap(known -> engine.settings.eager()
-                ? engine.sightings.last(known.localHash())
-                : engine.sightings.lastIfWorthAView(
-                        known.localHash(),
-                        Numbers.writes(query),
-                        engine.host.scheduler().nanoTime()));
-        if (last.isPresent()) {
-            String owner = engine.owners
-                    .of(bound.orElseThrow())
-                    .orElse(engine.host.transport().self());
-            long askedNanos = engine.host.scheduler().nanoTime();
-            switch (ask(owner, new ViewRequest(bound.orElseThrow().query(), last.get()))) {
-                case ViewRequest.Answered rows -> {
-                    long nowNanos = engine.host.scheduler().nanoTime();
-                    if (!engine.settings.eager()) {
-                        engine.sightings.noteAnswer(bound.orElseThrow().localHash(), nowNanos - askedNanos, nowNanos);
-                    }
-                    answered = rows;
-                    answer = rows.rows().iterator();
-                    notes = Stream.concat(
-                                    Stream.of("Reuse on " + owner + ": "
-                                            + rows.stats().reuse()),
-                                    rows.analysis().stream())
-                            .toList();
-                    return;
-                }
-                case ViewRequest.Declined(String why) -> notes = List.of("No reuse on " + owner + ": " + why);
-            }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         source.unread(rows);
     }
@@ -143,7 +84,7 @@ final class ViewRun implements Execution {
         try {
             Optional<BoundQuery> bound = bind(transit);
             localHash = bound.map(BoundQuery::localHash);
-            localHash.flatMap(engine.sightings::last).ifPresent(last -> tryToReuse(bound.orElseThrow(), last, transit));
+            localHash.flatMap(this::lastRun).ifPresent(last -> tryToReuse(bound.orElseThrow(), last, transit));
         } finally {
             lastCallEnded.thenRun(transit::close);
         }
@@ -151,6 +92,12 @@ final class ViewRun implements Execution {
             plainSinceNanos = engine.host.scheduler().nanoTime();
             readFrom(() -> engine.plain.start(query));
         }
+    }
+
+    private Optional<ViewRequest.Run> lastRun(int hash) {
+        return engine.settings.eager()
+                ? engine.sightings.last(hash)
+                : engine.sightings.lastIfWorthAView(hash, Numbers.writes(query), engine.host.scheduler().nanoTime());
     }
 
     private void tryToReuse(BoundQuery bound, ViewRequest.Run last, Transit transit) {

@@ -24,12 +24,8 @@ import io.cutline.exec.task.ScanRequest;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.Write;
 import java.io.IOException;
-<<<<<<< HEAD
-import java.lang.ref.WeakReference;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import java.io.UncheckedIOException;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;

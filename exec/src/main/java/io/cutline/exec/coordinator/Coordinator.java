@@ -56,11 +56,6 @@ record Coordinator(
                 hedges);
     }
 
-    /** The wire level that every worker knows. */
-    int level() {
-        return host.catalog().state().level();
-    }
-
     String self() {
         return host.transport().self();
     }

@@ -3,7 +3,6 @@ package io.cutline.exec.coordinator;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.memory.Memory;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Exchange;
@@ -145,14 +144,9 @@ final class JoinTasks {
     Optional<PartitionedJoin> divide(PhysicalPlan physicalPlan, Pipeline pipeline) {
         return PartitionedJoin.of(
                         physicalPlan, pipeline, 2 * coordinator.settings().taskRows())
-<<<<<<< HEAD
-                .filter(partitionedJoin -> mayDivide && count(partitionedJoin) > 1);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                .filter(partitionedJoin -> count(partitionedJoin) > 1);
-=======
                 .filter(partitionedJoin -> count(partitionedJoin) > 1 && !isBetterWhole(partitionedJoin))
                 .or(() -> PartitionedJoin.byInput(physicalPlan, pipeline).filter(join -> count(join) > 1))
-                .filter(join -> WireLevel.canRead(coordinator.level(), PhysicalPlan.class, join.partial()));
+                .filter(_ -> mayDivide);
     }
 
     /** Resumable tasks send filters, which cost by the other side's documents. The whole join can send numbers, which cost by the key. */
@@ -169,7 +163,6 @@ final class JoinTasks {
         return new NumberedKeys(join.partial(), query, coordinator.settings().numbering(), coordinator.self())
                 .of(join.table())
                 .map(NumberedRows.Wanted::field);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** For EXPLAIN. */

@@ -73,14 +73,6 @@ final class PipelineRunner {
     }
 
     void run(Pipeline pipeline, Sink out) {
-<<<<<<< HEAD
-        tasks.divide(physicalPlan, pipeline)
-                .filter(_ -> pipeline.steps().reversed().stream().noneMatch(this::isShutGate))
-                .ifPresentOrElse(partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, out));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        tasks.divide(physicalPlan, pipeline)
-                .ifPresentOrElse(partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, out));
-=======
         run(pipeline, Scans.Reader.PLAIN, out);
     }
 
@@ -88,12 +80,12 @@ final class PipelineRunner {
         Optional<TopGroups> top = TopGroups.of(physicalPlan, pipeline, scans.isForced());
         if (top.isEmpty()) {
             tasks.divide(physicalPlan, pipeline)
+                    .filter(_ -> pipeline.steps().reversed().stream().noneMatch(this::isShutGate))
                     .ifPresentOrElse(
                             partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, reader, out));
         } else if (!top.get().answer(scans, context, out)) {
             runWhole(pipeline, reader, out);
         }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         for (Step step : pipeline.steps()) {
             if (step instanceof Step.Probe probe && filled.containsKey(probe.table())) {
                 filled.remove(probe.table()).close();

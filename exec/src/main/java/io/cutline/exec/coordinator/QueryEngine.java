@@ -31,8 +31,6 @@ import io.cutline.shard.ShardStore;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,7 +57,6 @@ public final class QueryEngine implements Engine, AutoCloseable {
     }
 
     private static final Duration COUNT_COORDINATORS_EVERY = Duration.ofSeconds(5);
-    private static final CompilationMXBean COMPILER = ManagementFactory.getCompilationMXBean();
 
     private final Coordinator coordinator;
     private final MemoryPool pool;
@@ -80,12 +77,6 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
         Supplier<Memory> accounts = () -> memory.forQuery(settings.spill().aboveBytes(), settings.queryMemoryBytes());
         SpillFolder spillFolder = new SpillFolder(host.spillFolder());
-<<<<<<< HEAD
-        Worker worker = new Worker(host.shards(), host.store(), host.scheduler(), accounts, cpu, settings.pageBytes());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        CpuScheduler cpu = new CpuScheduler(settings.cores());
-        Worker worker = new Worker(host.shards(), host.store(), host.scheduler(), accounts, cpu, settings.pageBytes());
-=======
         Translator translator = new Translator(
                 host.transport(),
                 host.scheduler(),
@@ -96,14 +87,13 @@ public final class QueryEngine implements Engine, AutoCloseable {
         translator.report(meters);
         Worker worker = new Worker(
                 host.shards(), host.store(), translator, host.scheduler(), accounts, cpu, settings.pageBytes());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         worker.serve(host.transport());
         admission = new Admission(
                 host.transport().self(),
                 settings.cores(),
                 host.scheduler(),
                 cpu::delay,
-                new ColdStart(QueryEngine::compilerNanos, cpu::usedNanos));
+                ColdStart.ofFreshNode());
         host.scheduler()
                 .repeat(
                         COUNT_COORDINATORS_EVERY,
@@ -153,17 +143,11 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Gauge.builder("cutline.admission.window", admission::longWindow)
                 .tag("queries", "long")
                 .register(meters);
-        Gauge.builder("cutline.compiler.share", admission::compilerShare).register(meters);
         Gauge.builder("cutline.tasks.runnable", cpu::runnable).register(meters);
         Gauge.builder("cutline.cursors.idle", coordinator.idleCursors()::count).register(meters);
         Gauge.builder("cutline.scans.running", worker::runningScans).register(meters);
         Gauge.builder("cutline.fragments.held", () -> worker.fragmentsHeld() + relay.fragmentsHeld())
                 .register(meters);
-    }
-
-    /** A JVM that only interprets has no compiler. */
-    private static long compilerNanos() {
-        return COMPILER == null ? 0 : TimeUnit.MILLISECONDS.toNanos(COMPILER.getTotalCompilationTime());
     }
 
     @Override
@@ -187,17 +171,9 @@ public final class QueryEngine implements Engine, AutoCloseable {
             Scans scans = new Scans(coordinator, query, control, memory, false, Optional.empty());
             PhysicalPlan physicalPlan = scans.plan(query.plan(), unknown -> unknown);
             List<String> lines = new ArrayList<>(Subqueries.forecast(query, scans));
-<<<<<<< HEAD
-            lines.addAll(new Explanation(physicalPlan, query, Optional.empty()).lines());
-            lines.addAll(new JoinTasks(coordinator, query, control, () -> {}, true).forecast(physicalPlan));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            lines.addAll(new Explanation(physicalPlan, query, Optional.empty()).lines());
-            lines.addAll(new JoinTasks(coordinator, query, control, () -> {}).forecast(physicalPlan));
-=======
             lines.addAll(
                     new Explanation(physicalPlan, query, scans.numberedKeys(physicalPlan), Optional.empty()).lines());
-            lines.addAll(new JoinTasks(coordinator, query, control, () -> {}).forecast(physicalPlan));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            lines.addAll(new JoinTasks(coordinator, query, control, () -> {}, true).forecast(physicalPlan));
             return lines;
         }
     }

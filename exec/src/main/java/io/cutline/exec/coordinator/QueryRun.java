@@ -145,19 +145,6 @@ final class QueryRun extends BufferedExecution {
         return attempt.analysis.get();
     }
 
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    @Override
-    public void close() {
-        cancel(ErrorCode.CANCELLED.error("the query was closed"));
-    }
-
-=======
-    @Override
-    public void close() {
-        cancel(ErrorCode.CANCELLED.error("the query was closed"));
-    }
-
     /** Ends the run of a plan that another has replaced. */
     private static final class PlanChanged extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -167,7 +154,6 @@ final class QueryRun extends BufferedExecution {
         }
     }
 
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private final class Attempt {
         private final Memory memory = coordinator.accounts().get();
         private final Spill spill =
@@ -184,20 +170,13 @@ final class QueryRun extends BufferedExecution {
         void run() {
             try (memory;
                     spill) {
-<<<<<<< HEAD
                 Effort.under(control::checkpoint, this::planAndRun);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                control.checkpoint();
-                Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
-                PhysicalPlan physicalPlan = planner.apply(subqueries);
-                analysis = () -> Stream.of(
-                                subqueries.analysis(),
-                                new Explanation(physicalPlan, query, Optional.of(scans.reports())).lines(),
-                                tasks.analysis())
-                        .flatMap(List::stream)
-                        .toList();
-                run(physicalPlan, this::answer);
-=======
+            } finally {
+                place.leave();
+            }
+        }
+
+        private void planAndRun() {
                 control.checkpoint();
                 Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
                 PipelineRunner last = null;
@@ -216,34 +195,8 @@ final class QueryRun extends BufferedExecution {
                         next = subqueries.replanner().orElseThrow().current();
                     }
                 }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
-            } finally {
-                place.leave();
-            }
         }
 
-<<<<<<< HEAD
-        private void planAndRun() {
-            control.checkpoint();
-            Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
-            PhysicalPlan physicalPlan = planner.apply(subqueries);
-            analysis = () -> Stream.of(
-                            subqueries.analysis(),
-                            new Explanation(physicalPlan, query, Optional.of(scans.reports())).lines(),
-                            tasks.analysis())
-                    .flatMap(List::stream)
-                    .toList();
-            run(physicalPlan, this::answer);
-        }
-
-        private void run(PhysicalPlan physicalPlan, Sink out) {
-            new PipelineRunner(physicalPlan, scans, tasks, memory, spill, this::checkpoint)
-                    .run(physicalPlan.answer(), out);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        private void run(PhysicalPlan physicalPlan, Sink out) {
-            new PipelineRunner(physicalPlan, scans, tasks, memory, spill, this::checkpoint)
-                    .run(physicalPlan.answer(), out);
-=======
         private PipelineRunner.Observer changingPlans(Replanner replanner) {
             return (table, rows, complete) -> {
                 double expected = replanner.current().tables().get(table).expectedRows();
@@ -272,7 +225,6 @@ final class QueryRun extends BufferedExecution {
 
         private PipelineRunner runnerFor(PhysicalPlan plan) {
             return new PipelineRunner(plan, scans, tasks, memory, spill, this::checkpoint);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
 
         private Batch rowOf(PhysicalPlan subquery) {

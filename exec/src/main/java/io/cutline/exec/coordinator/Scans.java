@@ -79,10 +79,8 @@ final class Scans implements PhysicalPlanner.Counts {
     /** A worker joins a whole batch before it sees that its page is full. */
     private static final int MOST_MATCHES_SENT = 64;
 
-<<<<<<< HEAD
     private static final long MOST_UNCHARGED_PLAN_BYTES = 8 << 10;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+
     /** So many rows of a table are read in order from the start, since they are unlikely to fit in a page. */
     private static final int MANY_ROWS = 100_000;
 
@@ -100,7 +98,6 @@ final class Scans implements PhysicalPlanner.Counts {
     record Reader(Optional<NumberedRows.Wanted> numbering, double expectedRows, Optional<Expr.Literal> bound) {
         static final Reader PLAIN = new Reader(Optional.empty(), 0, Optional.empty());
     }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     private final Coordinator coordinator;
     private final Engine.Query query;
@@ -142,16 +139,12 @@ final class Scans implements PhysicalPlanner.Counts {
 
     /** @param subresults as in {@link Binding} */
     PhysicalPlan plan(Plan plan, Function<Expr.Subresult, Expr> subresults) {
-<<<<<<< HEAD
-        long boundBytes = PlanSize.of(plan, query.params()).heapBytes();
-        memory.add(boundBytes > MOST_UNCHARGED_PLAN_BYTES ? boundBytes : 0);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
         return planner(plan, subresults).current();
     }
 
     Replanner planner(Plan plan, Function<Expr.Subresult, Expr> subresults) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        long boundBytes = PlanSize.of(plan, query.params()).heapBytes();
+        memory.add(boundBytes > MOST_UNCHARGED_PLAN_BYTES ? boundBytes : 0);
         boolean alwaysFilter = query.dynamicFilterMode() == Engine.DynamicFilterMode.FILTER;
         return new Replanner(plan, new Binding(query.params(), nowMicros, subresults, memory), this, alwaysFilter);
     }
@@ -192,7 +185,6 @@ final class Scans implements PhysicalPlanner.Counts {
 
     /** For the pipeline that fills a table. */
     Reader readerOf(PhysicalPlan plan, int table) {
-
         return new Reader(numberedKeys(plan).of(table), plan.tables().get(table).expectedRows(), Optional.empty());
     }
 
@@ -238,16 +230,12 @@ final class Scans implements PhysicalPlanner.Counts {
         Optional<KeyFilter> late =
                 lateKey(scan.spec(), keys, tables, index.settings().maxTermsCount());
         List<KeyFilter> lists = List.copyOf(keys.lists().keySet());
-        StageSplit planned = late.map(key -> LateKey.rewrite(
+        StageSplit running = late.map(key -> LateKey.rewrite(
                         split,
                         scan.spec().output().indexOf(key.column()),
                         key.table(),
                         table -> context.tables().apply(table).width()))
                 .orElse(split);
-        StageSplit running = OlderWorkers.fit(
-                planned,
-                coordinator.host().catalog().state(),
-                onWorkers -> fragment(index, scan.spec(), lists, onWorkers, late, reader.bound(), tables));
         Optional<NumberedRows.Wanted> numbering =
                 reader.numbering().flatMap(wanted -> NumberedKeys.onWorkers(wanted, running.onCoordinator()));
         boolean ordered = keys.total() == 0

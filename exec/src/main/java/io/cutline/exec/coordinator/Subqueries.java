@@ -7,13 +7,7 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.exec.Engine;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.PhysicalPlan;
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import java.util.ArrayList;
-=======
 import io.cutline.plan.physical.Replanner;
-import java.util.ArrayList;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,24 +82,12 @@ final class Subqueries {
     }
 
     List<String> analysis() {
-<<<<<<< HEAD
         Lines lines = new Lines();
-        strategies.forEach((number, physicalPlan) ->
-                addLines(lines, number, new Explanation(physicalPlan, query, Optional.of(scans.reports()))));
-        return lines.toList();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        List<String> lines = new ArrayList<>();
-        strategies.forEach((number, physicalPlan) ->
-                addLines(lines, number, new Explanation(physicalPlan, query, Optional.of(scans.reports()))));
-        return lines;
-=======
-        List<String> lines = new ArrayList<>();
         strategies.forEach((number, physicalPlan) -> addLines(
                 lines,
                 number,
                 new Explanation(physicalPlan, query, scans.numberedKeys(physicalPlan), Optional.of(scans.reports()))));
-        return lines;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        return lines.toList();
     }
 
     private static void addLines(Lines lines, int number, Explanation explanation) {

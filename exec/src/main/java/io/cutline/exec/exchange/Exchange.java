@@ -1,7 +1,6 @@
 package io.cutline.exec.exchange;
 
 import io.cutline.cluster.health.Peer;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Memory;
@@ -35,7 +34,7 @@ public final class Exchange<P> implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
     private static final Duration OVERLOAD_PAUSE = Duration.ofMillis(50);
     private static final Duration LAST_PROBE_WAIT = Duration.ofMillis(40);
-
+    private static final long FIRST_WATCH_NANOS = Duration.ofMillis(20).toNanos();
     private static final long SLOWEST_WATCH_NANOS = Duration.ofMillis(100).toNanos();
     private static final long LEAST_LOST_NANOS = Duration.ofMillis(500).toNanos();
     private static final int LOST_AFTER_PATIENCES = 4;
@@ -276,7 +275,7 @@ public final class Exchange<P> implements AutoCloseable {
         Stage.Task<P> task = stage.send(node, splits, cursors, unfinished.size());
         Attempt attempt = new Attempt(node, exchanges.health.peer(node), splits, cursors, task, sentNanos);
         traffic = traffic.sent(task.bytesSent());
-        watchAfter(Math.min(task.patienceNanos().orElse(Long.MAX_VALUE), doubtAfterNanos()), attempt);
+        watchAfter(Math.min(task.patienceNanos().orElse(Long.MAX_VALUE), FIRST_WATCH_NANOS), attempt);
         task.reply().whenCompleteAsync((_, error) -> settle(attempt, task, error), serialExecutor);
     }
 
@@ -315,7 +314,7 @@ public final class Exchange<P> implements AutoCloseable {
         if (!page.refusals().isEmpty()) {
             traffic = traffic.retried();
         } else if (attempt.first) {
-            exchanges.budget.earn(attempt.splits.getFirst().nodes());
+            exchanges.budget.earn();
         }
         for (Split split : attempt.splits) {
             if (split.moveTo(page.remaining())) {
@@ -428,13 +427,11 @@ public final class Exchange<P> implements AutoCloseable {
         }
         OptionalLong patience = attempt.task.patienceNanos();
         boolean overdue = patience.isPresent() && age(attempt) >= patience.getAsLong();
-        boolean mayProbe = attempt.peer.isWorthProbingAfter(age(attempt));
-        if (mayProbe && overdue) {
+        if (overdue) {
             attempt.peer.probe();
-        } else if (mayProbe) {
+        } else {
             attempt.peer.probeIfInDoubt();
         }
-<<<<<<< HEAD
         boolean silent = silentNanos > stage.limits().hedgeAfter().toNanos();
         if (silent && isAmongTheLate(attempt)) {
             attempt.nodes().forEach(node -> exchanges.health.peer(node).probePatiently());
@@ -443,24 +440,13 @@ public final class Exchange<P> implements AutoCloseable {
         }
         if ((silent && !exchanges.health.mostAreLate()) || isStuckAlone(attempt)) {
             stage.assign(attempt.unhedged(), this::hedge);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (silentNanos > stage.limits().hedgeAfter().toNanos() && !exchanges.health.mostAreLate()) {
-            stage.assign(attempt.unhedged(), this::hedge);
-=======
-        if (silentNanos > stage.limits().hedgeAfter().toNanos() && !exchanges.health.mostAreLate()) {
-            stage.assign(attempt.unhedged(), this::hedgeFromSilence);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         } else if (patience.isPresent()) {
             hedgeOnBudget(attempt, overdue);
             if (seemsLost(attempt, patience.getAsLong())) {
                 stage.assign(attempt.unhedged(), this::hedgeIfIdle);
             }
         }
-        watchAfter(Math.clamp(age(attempt) / 2, doubtAfterNanos() / 2, SLOWEST_WATCH_NANOS), attempt);
-    }
-
-    private long doubtAfterNanos() {
-        return exchanges.health.timings().doubtAfter().toNanos();
+        watchAfter(Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS), attempt);
     }
 
     /** A node whose replies all come late is left for any better. If there is none, it is only busy for as long as they do come. */
@@ -511,14 +497,13 @@ public final class Exchange<P> implements AutoCloseable {
             stage.assign(attempt.unhedged(), (node, splits) -> {
                 Peer other = exchanges.health.peer(node);
                 boolean promising = !other.isSuspect() && (suspect || !other.isOverloaded());
-                if (promising && exchanges.budget.spendOnHedge(node, suspect)) {
+                if (promising && exchanges.budget.spendOnHedge(suspect)) {
                     hedge(node, splits);
                 }
             });
         }
     }
 
-<<<<<<< HEAD
     /** Far overdue, on a node that answers promptly and has no queue. */
     private boolean seemsLost(Attempt attempt, long patienceNanos) {
         return age(attempt) > Math.max(LOST_AFTER_PATIENCES * patienceNanos, LEAST_LOST_NANOS)
@@ -538,15 +523,6 @@ public final class Exchange<P> implements AutoCloseable {
 
     private static boolean isPrompt(Peer peer) {
         return !peer.isSuspect() && !peer.isOverloaded();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    /** Small nodes that are overloaded seem silent. If all of a set do, asking each would triple the load that keeps them so. */
-    private void hedgeFromSilence(String node, List<Split> splits) {
-        if (exchanges.health.timings() == Timings.DEFAULT
-                || !exchanges.health.peer(node).isSuspect()) {
-            hedge(node, splits);
-        }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private void hedge(String node, List<Split> splits) {

@@ -50,14 +50,8 @@ final class RelayedPage {
     CompletableFuture<ScanReply> make(List<Step> merge, Optional<NumberedRows.Wanted> numbering, Executor merging) {
         gather(() -> {
             long tookNanos = clock.nanoTime() - startNanos;
-<<<<<<< HEAD
             merging.execute(() -> orFail(() ->
-                    reply.complete(answer(Effort.under(this::checkpoint, () -> merged(merge)), tookNanos))));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            merging.execute(() -> orFail(() -> reply.complete(answer(merged(merge), tookNanos))));
-=======
-            merging.execute(() -> orFail(() -> reply.complete(answer(merged(merge), numbering, tookNanos))));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                    reply.complete(answer(Effort.under(this::checkpoint, () -> merged(merge)), numbering, tookNanos))));
         });
         return reply;
     }

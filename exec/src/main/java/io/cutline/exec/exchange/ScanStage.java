@@ -2,13 +2,11 @@ package io.cutline.exec.exchange;
 
 import io.cutline.cluster.health.Peer;
 import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.QueueDelay;
-import io.cutline.core.cpu.RunQueue;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.admission.QueueDelays;
 import io.cutline.exec.task.KeyList;
@@ -177,7 +175,7 @@ final class ScanStage implements Stage<Packed> {
         if (job.isLarge()) {
             fragmentHolders.add(holder);
         }
-        return new Scan(holder, splits.getFirst().nodes(), request);
+        return new Scan(holder, request);
     }
 
     private List<KeyList> keysFor(FragmentHolders.Holder holder) {
@@ -231,7 +229,6 @@ final class ScanStage implements Stage<Packed> {
 
     private final class Scan implements Task<Packed> {
         private final FragmentHolders.Holder to;
-        private final List<String> replicas;
         private final ScanRequest request;
         private final long sentNanos = exchanges.scheduler.nanoTime();
         private final CompletableFuture<ScanReply> reply;
@@ -239,9 +236,8 @@ final class ScanStage implements Stage<Packed> {
         /** The rows of the reply, as this node can read them. It ends after the reply, or fails as that does. */
         private final CompletableFuture<Optional<Packed>> rows;
 
-        Scan(FragmentHolders.Holder to, List<String> replicas, ScanRequest request) {
+        Scan(FragmentHolders.Holder to, ScanRequest request) {
             this.to = to;
-            this.replicas = replicas;
             this.request = request;
             reply = call(to, request);
             rows = reply.thenCompose(this::rowsOf);
@@ -313,49 +309,22 @@ final class ScanStage implements Stage<Packed> {
             List<ShardCursor> asked = request.cursors();
             ScanReply.Work work = page.work();
             Peer peer = exchanges.health.peer(to.node());
-            QueueDelay delay = work.queue();
+            exchanges.queueDelays.accept(to.node(), work.queue());
+            above.ifPresent(_ -> delaysBelow.note(to.node(), work.queue(), exchanges.scheduler.nanoTime()));
             if (!page.refusals().isEmpty()) {
                 peer.delayed(tookNanos + REFUSAL_NANOS);
                 exchanges.shadowTraffic.missed(to.node());
             } else if (!background) {
-                long lostNanos = Math.max(0, tookNanos - usefulNanos(work, asked.size()));
-                peer.delayed(lostNanos);
+                peer.delayed(Math.max(0, tookNanos - work.cpuNanos()));
                 if (!to.relay()) {
-                    // With one core, most of the wait is for the operating system, before the task is in any queue of
-                    // ours.
-                    long queuedNanos = exchanges.health.timings() == Timings.DEFAULT
-                            ? work.busyNanos() - work.cpuNanos()
-                            : lostNanos;
+                    long queuedNanos = work.busyNanos() - work.cpuNanos();
                     peer.queued(queuedNanos);
                     exchanges.usualWait.record(queuedNanos);
-                    if (!isBulk() && usefulNanos(work, asked.size()) < RunQueue.LIGHT_NANOS) {
-                        delay = delay.withBottleneck(leastWait(queuedNanos) - exchanges.usualWait.nanos());
-                    }
                 }
                 tracker().record(work, asked.size(), tookNanos);
             }
-            exchanges.queueDelays.accept(to.node(), delay);
-            if (above.isPresent()) {
-                delaysBelow.note(to.node(), delay, exchanges.scheduler.nanoTime());
-            }
             var slowest = new Traffic.Slowest(to.node(), asked.getFirst().shard(), asked.size(), tookNanos);
             return before.received(page.rows().encodedSize(), work, slowest);
-        }
-
-        /** Of this task's wait, and what is usual on each replica of its shards that answers. */
-        private long leastWait(long ownNanos) {
-            long least = ownNanos;
-            for (String node : replicas) {
-                least = Math.min(least, exchanges.health.peer(node).queueNanosUnlessGone());
-            }
-            return least;
-        }
-
-        /** A task that has the only core still loses it to writes and the compiler. So there, no more than the usual counts as work. */
-        private long usefulNanos(ScanReply.Work work, int shards) {
-            return exchanges.health.timings() == Timings.DEFAULT
-                    ? work.cpuNanos()
-                    : Math.min(work.cpuNanos(), (long) (shards * tracker().nanosPerShard()));
         }
 
         @Override
@@ -400,7 +369,6 @@ final class ScanStage implements Stage<Packed> {
             return to.relay() && error.code() == ErrorCode.OUT_OF_MEMORY;
         }
 
-        /** The cancellation makes the node drop a small fragment, unless it crosses a page that has more to come. */
         @Override
         public void beaten() {
             if (exchanges.scheduler.nanoTime() - sentNanos > MISSED_AFTER_NANOS) {
@@ -410,9 +378,7 @@ final class ScanStage implements Stage<Packed> {
 
         @Override
         public void abandoned() {
-            if (isBulk()) {
-                fragmentHolders.addPossible(to);
-            }
+            fragmentHolders.addPossible(to);
         }
     }
 }

@@ -194,12 +194,11 @@ final class Split {
         return !givenUp && !isRunningOn(node) && !setbacks.containsKey(node);
     }
 
-<<<<<<< HEAD
     /** Whether every replica has been asked, so that to give one up is a step towards failing the query. */
     boolean hasAskedAllReplicas() {
         return kind == Kind.GROUP && nodes.stream().noneMatch(this::isNewTo);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
     /** Whether some other node, which is not in doubt, is at work on these cursors or has yet to be asked for them. */
     boolean hasAlternativeTo(String node, PeerHealth health) {
         for (String other : nodes) {
@@ -210,7 +209,6 @@ final class Split {
             }
         }
         return false;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private boolean isRunningOn(String node) {

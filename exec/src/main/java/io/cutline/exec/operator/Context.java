@@ -26,7 +26,12 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<BuildSide>
 
     /** For work on wide values, which takes so long that each of its charges is a checkpoint too. */
     public MemoryAccount account(Memory charged) {
-        return MemoryAccount.of(charged, checkpoint);
+        return bytes -> {
+            if (bytes > 0) {
+                checkpoint.run();
+            }
+            charged.add(bytes);
+        };
     }
 
     MemoryAccount account() {

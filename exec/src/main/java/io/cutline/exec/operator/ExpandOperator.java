@@ -119,11 +119,6 @@ final class ExpandOperator extends Operator implements ValueBudget {
     }
 
     @Override
-    public void spend(long steps) {
-        scratch.spend(steps);
-    }
-
-    @Override
     public Object bound() {
         return null;
     }

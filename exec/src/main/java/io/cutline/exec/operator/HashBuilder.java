@@ -49,19 +49,13 @@ public final class HashBuilder implements Sink, AutoCloseable {
         rowCount += rows.rows();
         progress.accept(rowCount);
         // A concise table is small, and making it takes less than a copy of the rows.
-        add(rows, concise ? 2 * rows.sizeInBytes() : JoinTable.sizeInBytes(rows));
+        add(rows, concise ? 2 * rows.sizeInBytes() : JoinTable.sizeInBytes(rows, keys.size()));
         return true;
     }
 
     private void add(Batch rows, long bytes) {
         Memory memory = context.memory();
-<<<<<<< HEAD
-        if (spilled == null && !memory.trySet(memory.used() + JoinTable.sizeInBytes(rows, keys.size()))) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (spilled == null && !memory.trySet(memory.used() + JoinTable.sizeInBytes(rows))) {
-=======
         if (spilled == null && !memory.trySet(memory.used() + bytes)) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             memory.set(0);
             spilled = new Partitions(keys.stream().map(BuildKey::column).toList(), 0, context);
             while (!held.isEmpty()) {
@@ -88,7 +82,7 @@ public final class HashBuilder implements Sink, AutoCloseable {
                 table = made.get();
                 return;
             }
-            rows.forEach(batch -> add(batch, JoinTable.sizeInBytes(batch)));
+            rows.forEach(batch -> add(batch, JoinTable.sizeInBytes(batch, keys.size())));
         }
         table = spilled == null
                 ? JoinTable.of(Batches.drain(types, held), keys, context)

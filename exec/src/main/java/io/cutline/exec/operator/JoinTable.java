@@ -74,10 +74,9 @@ public final class JoinTable extends InMemoryTable {
     private record Chains(Batch rows, List<Integer> keys, int[] first, int[] next) {}
 
     private static final int WIDE_BYTES = 4096;
-    private static final int BYTES_PER_ROW = 48;
 
     /** A key that travels as a number is nearly always joined by place, and gets no hash index. */
-    private static final int BYTES_PER_NUMBERED_ROW = 16;
+    private static final long BYTES_PER_NUMBERED_ROW = 16;
 
     /** For the chains, and an index of one key. */
     private static final long BYTES_PER_ROW = 48;
@@ -262,7 +261,7 @@ public final class JoinTable extends InMemoryTable {
                 chains.keys().getFirst(),
                 coded == null ? keys : new ObjectVector(new CodedText(coded.dictionary(), coded.codes())));
         return withColumns(
-                columns, rows().sizeInBytes() + (long) (probed ? BYTES_PER_ROW : BYTES_PER_NUMBERED_ROW) * keys.size());
+                columns, rows().sizeInBytes() + (probed ? BYTES_PER_ROW : BYTES_PER_NUMBERED_ROW) * keys.size());
     }
 
     private JoinTable withColumns(List<Vector> columns, long newBytes) {
@@ -301,17 +300,10 @@ public final class JoinTable extends InMemoryTable {
         return bytes;
     }
 
-<<<<<<< HEAD
     static long sizeInBytes(Batch rows, int keys) {
-        return rows.sizeInBytes() + (BYTES_PER_ROW + BYTES_PER_FURTHER_KEY * Math.max(0, keys - 1)) * rows.rows();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    static long sizeInBytes(Batch rows) {
-        return rows.sizeInBytes() + 48L * rows.rows();
-=======
-    static long sizeInBytes(Batch rows) {
-        boolean numbered = rows.columns().stream().anyMatch(KeyNumbers::canNumber);
-        return rows.sizeInBytes() + (long) (numbered ? BYTES_PER_NUMBERED_ROW : BYTES_PER_ROW) * rows.rows();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        boolean numbered = keys <= 1 && rows.columns().stream().anyMatch(KeyNumbers::canNumber);
+        long perRow = numbered ? BYTES_PER_NUMBERED_ROW : BYTES_PER_ROW + BYTES_PER_FURTHER_KEY * Math.max(0, keys - 1);
+        return rows.sizeInBytes() + perRow * rows.rows();
     }
 
     @Override
@@ -396,23 +388,13 @@ public final class JoinTable extends InMemoryTable {
 
     private synchronized KeyIndex index() {
         if (index == null) {
-<<<<<<< HEAD
             index = CpuScheduler.keepingCore(this::buildIndex);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            Batch keyRows = keyRows();
-            index = new KeyIndex(Batches.types(keyRows), keyCount());
-            index.add(keyRows);
-=======
-            Batch keyRows = comparable(keyRows());
-            index = new KeyIndex(Batches.types(keyRows), keyCount());
-            index.add(keyRows);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         return index;
     }
 
     private KeyIndex buildIndex() {
-        Batch keyRows = keyRows();
+        Batch keyRows = comparable(keyRows());
         KeyIndex built = new KeyIndex(Batches.types(keyRows), keyCount());
         built.add(keyRows);
         return built;

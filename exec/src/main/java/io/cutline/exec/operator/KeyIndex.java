@@ -124,28 +124,8 @@ final class KeyIndex {
         };
     }
 
-<<<<<<< HEAD
-    private boolean same(int number, Vector[] columns, int row) {
-        for (int i = 0; i < columns.length; i++) {
-            if (!Values.equal(stored[i], number, columns[i], row)) {
-                // Keys can be made to share one hash.
-                Effort.step();
-                return false;
-            }
-        }
-        return true;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private boolean same(int number, Vector[] columns, int row) {
-        for (int i = 0; i < columns.length; i++) {
-            if (!Values.equal(stored[i], number, columns[i], row)) {
-                return false;
-            }
-        }
-        return true;
-=======
     private static boolean[] resized(boolean[] nulls, int rows) {
         return nulls == null ? new boolean[rows] : Arrays.copyOf(nulls, rows);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** The look-ups for one batch. */
@@ -228,6 +208,8 @@ final class KeyIndex {
                 if (longs[i] != null
                         ? longs[i][row] != storedLongs[i][number]
                         : !Values.equal(stored[i], number, columns[i], row)) {
+                    // Keys can be made to share one hash.
+                    Effort.step();
                     return false;
                 }
             }

@@ -38,7 +38,7 @@ public record Fragment(
         List<Step> steps,
         Optional<KeyFilter> late,
         @Added(tag = 0, skippable = true) Optional<Expr.Literal> bound,
-        @Added(tag = 1, since = 1) Map<Integer, ConciseTable> conciseTables) {
+        @Added(tag = 1) Map<Integer, ConciseTable> conciseTables) {
     public Fragment(Goal goal, Target target, ScanSpec scan, List<Step> steps) {
         this(goal, target, scan, List.of(), Map.of(), steps, Optional.empty(), Optional.empty(), Map.of());
     }

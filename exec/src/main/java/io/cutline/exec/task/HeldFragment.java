@@ -21,13 +21,7 @@ final class HeldFragment implements FragmentCache.Held {
 
     synchronized OpenFragment open() {
         if (open == null) {
-<<<<<<< HEAD
-            open = CpuScheduler.keepingCore(() -> new OpenFragment(packed, memory, store));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            open = new OpenFragment(packed, memory, store);
-=======
-            open = new OpenFragment(packed, keys, memory, store);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            open = CpuScheduler.keepingCore(() -> new OpenFragment(packed, keys, memory, store));
         }
         return open;
     }

@@ -1,12 +1,6 @@
 package io.cutline.exec.task;
 
-<<<<<<< HEAD
 import io.cutline.core.cpu.CpuScheduler;
-import io.cutline.core.data.Column;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import io.cutline.core.data.Column;
-=======
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;

@@ -58,17 +58,13 @@ final class ScanTask {
     /** Null unless the slices are key batches of the same shards. */
     private KeyBatchOrder batchOrder;
 
-<<<<<<< HEAD
-    private Readers readers;
-    private volatile long lookedAtReadersNanos;
-    private volatile boolean overdue;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
     /** Whether slices are read in order, or are read again so if they overflow. */
     private boolean ordered;
 
     private boolean projected;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    private Readers readers;
+    private volatile long lookedAtReadersNanos;
+    private volatile boolean overdue;
     private long workingSinceNanos;
     private int slicesRead;
     private long rowBytes;
@@ -99,7 +95,7 @@ final class ScanTask {
             ShardBatch first = new ShardBatch(readers.opened()).furthestBehind();
             Scanner.Sharing sharing = first.sharing(fragment);
             if (sharing == Scanner.Sharing.NONE_YET && request.mayDecline()) {
-                return declined(stopwatch);
+                return Optional.of(declined(stopwatch));
             }
             projected = sharing == Scanner.Sharing.GROUP || sharing == Scanner.Sharing.NODE;
             ordered = request.ordered() || fragment.streams();
@@ -108,22 +104,13 @@ final class ScanTask {
             if (heavy) {
                 task.lowerTo(Priority.HEAVY);
             }
-<<<<<<< HEAD
-            work(false);
-            // The readers must outlive every thread, so this waits after a failure too.
-            helpers.forEach(CpuScheduler::await);
-            if (overdue) {
-                return Optional.empty();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            work(false);
-            // The readers must outlive every thread, so this waits after a failure too.
-            helpers.forEach(CpuScheduler::await);
-=======
             if (projected && fragment.batchCount() > 1) {
                 runByKeyBatch(first, readers.opened());
             } else {
                 runAll(slices(readers.opened(), sharing), heavy);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            }
+            if (overdue) {
+                return Optional.empty();
             }
             if (failure != null) {
                 throw CutlineException.of(failure);
@@ -137,26 +124,16 @@ final class ScanTask {
             // An unordered page can far overshoot its size, and waits in less memory when it is encoded.
             Packed packed = staysHere && (request.ordered() || rowBytes <= pageBytes)
                     ? Packed.staying(page, rowBytes)
-<<<<<<< HEAD
-                    : Packed.of(Codec.of(ScanReply.Rows.class), page, memory);
-            return Optional.of(new ScanReply.Page(
-                    packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited, cpu.delay())));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                    : Packed.of(Codec.of(ScanReply.Rows.class), page, memory);
-            return new ScanReply.Page(
-                    packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited, cpu.delay()));
-=======
                     : numbered.map(some -> Packed.of(Codec.of(NumberedRows.class), some, memory))
                             .orElseGet(
                                     () -> Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(rows), memory));
-            return new ScanReply.Page(
+            return Optional.of(new ScanReply.Page(
                     packed,
                     numbered.isPresent(),
                     remaining,
                     readers.refusals(),
                     overflowed,
-                    stopwatch.work(docsVisited, cpu.delay()));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                    stopwatch.work(docsVisited, cpu.delay())));
         }
     }
 
@@ -180,7 +157,7 @@ final class ScanTask {
             }
             working.set(0);
             RowCollector merged = new RowCollector(working);
-            Context context = new Context(working, this::checkpoint, _ -> null, Optional.empty());
+            Context context = new Context(working, () -> checkpoint(abandoned), _ -> null, Optional.empty());
             Sink merge = context.open(fragment.fragment().merge(), merged);
             rows.forEach(batch -> context.emit(batch, merge));
             rows.clear();
@@ -265,20 +242,13 @@ final class ScanTask {
 
     private void work(boolean helper) {
         try {
-<<<<<<< HEAD
             Effort.under(this::checkpoint, () -> takeSlices(helper));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            for (ShardBatch slice = take(); slice != null; slice = take()) {
-                Context context = new Context(
-                        memory.part(), this::checkpoint, fragment.fragment().tables()::get, Optional.empty());
-                checkpoint();
-                ShardBatch.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
-                add(slice, outcome, context.memory().used());
-                if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
-                    callHelpers();
-                }
-            }
-=======
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    private void takeSlices(boolean helper) {
             for (ShardBatch slice = take(); slice != null; slice = take()) {
                 boolean triesProjection = ordered && projected && !slice.isMidway();
                 if (!read(slice, ordered && !triesProjection)) {
@@ -288,26 +258,8 @@ final class ScanTask {
                     callHelpers();
                 }
             }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
-        } catch (RuntimeException | Error e) {
-            fail(e);
-        }
     }
 
-<<<<<<< HEAD
-    private void takeSlices(boolean helper) {
-        for (ShardBatch slice = take(); slice != null; slice = take()) {
-            Context context = new Context(
-                    memory.part(), this::checkpoint, fragment.fragment().tables()::get, Optional.empty());
-            checkpoint();
-            ShardBatch.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
-            add(slice, outcome, context.memory().used());
-            if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
-                callHelpers();
-            }
-        }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
     /** False if it overflowed, and should be read in order instead. */
     private boolean read(ShardBatch slice, boolean inOrder) {
         Context context = new Context(memory.part(), this::checkpoint, fragment.fragment()::table, Optional.empty());
@@ -324,7 +276,6 @@ final class ScanTask {
 
     private synchronized void addVisits(ShardBatch.Outcome outcome) {
         docsVisited += outcome.docsVisited();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private void checkpoint() {

@@ -120,7 +120,7 @@ public final class Worker implements AutoCloseable {
         BooleanSupplier unwanted = () -> abandoned.getAsBoolean() || stopwatch.elapsedNanos() > timeoutNanos;
         running.incrementAndGet();
         try {
-            requireWanted(unwanted);
+            ScanTask.checkpoint(unwanted);
             Optional<KeyLists> keys =
                     CpuScheduler.await(KeyLists.receive(request.keys(), from.orElseGet(translator::self), translator));
             if (keys.isEmpty()) {
@@ -128,18 +128,10 @@ public final class Worker implements AutoCloseable {
                 return;
             }
             reply.complete(fragments
-<<<<<<< HEAD
-                    .enter(request)
+                    .enter(request, keys.get())
                     .<ScanReply>map(entry -> Effort.under(
                             () -> ScanTask.checkpoint(unwanted),
-                            () -> page(request, stopwatch, staysHere, entry, unwanted)))
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                    .enter(request)
-                    .<ScanReply>map(entry -> page(request, stopwatch, staysHere, entry, unwanted))
-=======
-                    .enter(request, keys.get())
-                    .<ScanReply>map(entry -> page(request, stopwatch, from.isEmpty(), entry, unwanted))
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                            () -> page(request, stopwatch, from.isEmpty(), entry, unwanted)))
                     .orElseGet(ScanReply.Forgotten::new));
         } catch (RuntimeException | Error e) {
             CutlineException failure = CutlineException.of(e);
@@ -152,12 +144,6 @@ public final class Worker implements AutoCloseable {
         }
     }
 
-    private static void requireWanted(BooleanSupplier abandoned) {
-        if (abandoned.getAsBoolean()) {
-            throw ErrorCode.CANCELLED.error("the scan was abandoned before it began");
-        }
-    }
-
     private ScanReply.Page page(
             ScanRequest request,
             Stopwatch stopwatch,
@@ -166,13 +152,12 @@ public final class Worker implements AutoCloseable {
             BooleanSupplier abandoned) {
         boolean moreToCome = false;
         try {
-<<<<<<< HEAD
             while (true) {
                 ScanTask.checkpoint(abandoned);
                 OpenFragment fragment = entry.held().open();
                 try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
                     Optional<ScanReply.Page> page = new ScanTask(
-                                    request, fragment, cpu, pageBytes / request.pageShare(), abandoned)
+                                    request, fragment, cpu, request.pageBytes(pageBytes), abandoned)
                             .run(readers, stopwatch, staysHere);
                     if (page.isPresent()) {
                         moreToCome = (!page.get().remaining().isEmpty()
@@ -183,25 +168,6 @@ public final class Worker implements AutoCloseable {
                 }
                 // The page starts over at the same cut, on readers that find those rows in segments.
                 sharedReaders.dropAll();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            if (abandoned.getAsBoolean()) {
-                throw ErrorCode.CANCELLED.error("the scan was abandoned before it began");
-            }
-            OpenFragment fragment = entry.held().open();
-            try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
-                ScanReply.Page page = new ScanTask(request, fragment, cpu, pageBytes / request.pageShare(), abandoned)
-                        .run(readers, stopwatch, staysHere);
-                moreToCome = (!page.remaining().isEmpty() || entry.held().isLarge()) && !abandoned.getAsBoolean();
-                return page;
-=======
-            requireWanted(abandoned);
-            OpenFragment fragment = entry.held().open();
-            try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
-                ScanReply.Page page = new ScanTask(request, fragment, cpu, request.pageBytes(pageBytes), abandoned)
-                        .run(readers, stopwatch, staysHere);
-                moreToCome = (!page.remaining().isEmpty() || entry.held().isLarge()) && !abandoned.getAsBoolean();
-                return page;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
         } finally {
             entry.leave(moreToCome);

@@ -19,7 +19,7 @@ class AdmissionTest {
     private final Simulation sim = new Simulation(1);
     private QueueDelay delay = QueueDelay.NONE;
     private final Admission admission =
-            new Admission("node", 1, sim.start("node"), () -> delay, new ColdStart(sim::nowNanos, sim::nowNanos));
+            new Admission("node", 1, sim.start("node"), () -> delay, ColdStart.ofFreshNode());
 
     private List<Ticket> enter(int count, Duration maxWait) {
         return Stream.generate(() -> admission.enter(1, maxWait)).limit(count).toList();
@@ -99,26 +99,6 @@ class AdmissionTest {
         long before = begun(tickets);
         sim.run(Duration.ofMillis(100));
         assertThat(begun(tickets)).isGreaterThanOrEqualTo(before + admission.shortWindow());
-    }
-
-    @Test
-    void aFewClientsAreNotRefusedWhileTheCompilerRestsButManyAre() {
-        delay = FULL;
-        long restsFromNanos = sim.nowNanos() + Duration.ofSeconds(1).toNanos();
-        var coldStart = new ColdStart(() -> Math.min(sim.nowNanos(), restsFromNanos), sim::nowNanos);
-        Admission door = new Admission("other", 1, sim.start("other"), () -> delay, coldStart);
-        IntFunction<List<Ticket>> enter = count -> Stream.generate(() -> door.enter(1, Duration.ofSeconds(2)))
-                .limit(count)
-                .toList();
-        for (int second = 0; second < 12; second += 3) {
-            List<Ticket> few = enter.apply(20);
-            sim.run(Duration.ofSeconds(3));
-            few.forEach(Ticket::close);
-        }
-        assertThat(door.refused()).isZero();
-        var _ = enter.apply(40);
-        sim.run(Duration.ofSeconds(3));
-        assertThat(door.refused()).isPositive();
     }
 
     @Test

@@ -12,9 +12,9 @@ import io.cutline.simulation.Seeds;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The promise of no collapse, for queries. All times are simulated. */
@@ -23,7 +23,6 @@ class NoCollapseTest {
     private static final List<Kind> MIX =
             List.of(LIGHT, new Kind(2, 0.5, 12), new Kind(3, 0.24, 30), new Kind(4, 0.01, 150));
     private static final double USUAL_RATE = 300;
-    private static final Duration FRESH_FOR = ofSeconds(10);
 
     /** Healthy until 5 s, over capacity until 25 s, and healthy again until 35 s. */
     private static void surge(SimulatedLoad load, double times) {
@@ -126,8 +125,8 @@ class NoCollapseTest {
         });
     }
 
-    private static SimulatedLoad coldStart(long seed, Duration compilingFor) {
-        SimulatedLoad load = new SimulatedLoad(seed, compilingFor);
+    private static SimulatedLoad coldStart(long seed, Supplier<ColdStart> nodes) {
+        SimulatedLoad load = new SimulatedLoad(seed, nodes);
         load.coldness = second -> 1 + 20 * Math.pow(0.5, second / 3);
         load.offer(MIX, USUAL_RATE, ofSeconds(30));
         load.sim.run(ofSeconds(150));
@@ -136,26 +135,12 @@ class NoCollapseTest {
 
     @Test
     void freshNodesAnswerTheirUsualLoadLateAndRefuseNone() {
-        assertThat(coldStart(0, Duration.ZERO).outcomes).anyMatch(one -> !one.answered());
+        assertThat(coldStart(0, ColdStart::over).outcomes).anyMatch(one -> !one.answered());
         Seeds.run(4, 200, seed -> {
-            SimulatedLoad load = coldStart(seed, FRESH_FOR);
+            SimulatedLoad load = coldStart(seed, ColdStart::ofFreshNode);
             assertThat(load.outcomes.stream().filter(one -> !one.answered()).count())
                     .isZero();
             assertThat(millisAt(0.95, load.sent(20, 30, _ -> true))).isLessThan(100);
-        });
-    }
-
-    /** As on a machine that several nodes share, where compiling takes a minute. The first queue is long over when the real one comes. */
-    @Test
-    void nodesThatAreStillCompilingLongAfterTheirStartRefuseNoneEither() {
-        Seeds.run(4, 200, seed -> {
-            SimulatedLoad load = new SimulatedLoad(seed, ofSeconds(40));
-            load.coldness = second -> second < 2 || (second > 20 && second < 25) ? 12 : 2;
-            load.offer(MIX, USUAL_RATE, ofSeconds(30));
-            load.sim.run(ofSeconds(60));
-            assertThat(load.sent(20, 30, _ -> true))
-                    .anyMatch(one -> one.begunNanos() >= SimulatedLoad.MAX_WAIT.toNanos())
-                    .allMatch(Outcome::answered);
         });
     }
 
@@ -176,12 +161,10 @@ class NoCollapseTest {
         });
     }
 
-    /** Also if the compiler works throughout, so that only the bound on the backlog can end the excuse. */
-    @ParameterizedTest
-    @CsvSource({"10, 200", "150, 20"})
-    void aRealFloodOfFreshNodesIsSoonRefusedAllTheSame(int compilingSeconds, int allSeeds) {
-        Seeds.run(4, allSeeds, seed -> {
-            SimulatedLoad load = new SimulatedLoad(seed, ofSeconds(compilingSeconds));
+    @Test
+    void aRealFloodOfFreshNodesIsSoonRefusedAllTheSame() {
+        Seeds.run(4, 200, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed, ColdStart::ofFreshNode);
             List<Kind> flood = List.of(new Kind(9, 1, 400));
             load.offer(flood, 4 * capacity(flood), ofSeconds(40));
             load.sim.run(ofSeconds(150));

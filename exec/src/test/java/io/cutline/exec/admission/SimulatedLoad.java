@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,14 +49,13 @@ final class SimulatedLoad {
     CompletableFuture<Void> outage = CompletableFuture.completedFuture(null);
 
     SimulatedLoad(long seed) {
-        this(seed, Duration.ZERO);
+        this(seed, ColdStart::over);
     }
 
-    /** @param compilingFor from the start, each node's compiler keeps two threads busy for this long */
-    SimulatedLoad(long seed, Duration compilingFor) {
+    SimulatedLoad(long seed, Supplier<ColdStart> coldStart) {
         sim = new Simulation(seed);
         nodes = IntStream.range(0, NODES)
-                .mapToObj(i -> new Node("n" + i, compilingFor))
+                .mapToObj(i -> new Node("n" + i, coldStart.get()))
                 .toList();
     }
 
@@ -154,9 +154,8 @@ final class SimulatedLoad {
         private int running;
         private int open;
 
-        Node(String name, Duration compilingFor) {
+        Node(String name, ColdStart coldStart) {
             this.name = name;
-            var coldStart = new ColdStart(() -> 2 * Math.min(sim.nowNanos(), compilingFor.toNanos()), queue::usedNanos);
             admission = new Admission(name, CORES, sim.start(name), this::delay, coldStart);
         }
 

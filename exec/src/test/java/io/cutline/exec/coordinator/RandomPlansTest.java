@@ -3,7 +3,6 @@ package io.cutline.exec.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.CutlineException;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -209,43 +208,6 @@ public class RandomPlansTest {
             assertThat(analyses.stream().anyMatch(text -> text.contains("Task 2 of 2 of big")))
                     .isEqualTo(fanOut > 0);
             cluster.awaitIdle();
-        }
-    }
-
-    /** As in a rolling upgrade. The plans have concise tables and sets of places, which the first level lacks. */
-    @ParameterizedTest(name = "shares of {0} rows")
-    @CsvSource({"1000", "2"})
-    void olderWorkersAreSentOnlyWhatTheyCanRead(long taskRows) throws IOException {
-        RandomPlans random = new RandomPlans(new SplittableRandom(SEED), List.copyOf(SIZES.keySet()), true);
-        EngineSettings settings = TestCluster.settings(6000)
-                .with(KeyNumbering.ON)
-                .withTaskRows(taskRows)
-                .with(new Branching(1, 2));
-        try (TestCluster cluster = new TestCluster(folder, settings)) {
-            Reference reference = load(cluster, random, 65, 5);
-            Cut cut = cluster.cut();
-            cluster.level = 0;
-            AtomicInteger unreadable = new AtomicInteger();
-            cluster.network.watchRequests((_, request) -> {
-                boolean readable = switch (request) {
-                    case ScanRequest scan ->
-                        scan.fragment().stream()
-                                .allMatch(
-                                        packed -> WireLevel.canRead(0, Fragment.class, packed.unpack(Fragment.class)));
-                    case JoinTask task -> WireLevel.canRead(0, JoinTask.class, task);
-                    default -> true;
-                };
-                unreadable.addAndGet(readable ? 0 : 1);
-            });
-            for (int i = 0; i < PLANS / 5; i++) {
-                Plan plan = i % 2 == 0 ? random.star() : random.aroundShrunkJoins(1 + i % 3);
-                check(
-                        cluster.engine(random.any(TestCluster.NODES)),
-                        cluster.query(plan, cut),
-                        reference,
-                        "-Dseed=" + SEED + ", plan " + i);
-            }
-            assertThat(unreadable).hasValue(0);
         }
     }
 

@@ -17,7 +17,6 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.settings.NodeSettings;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -57,7 +56,6 @@ public class TestCluster implements AutoCloseable {
     private record Node(LuceneShardStore store, QueryEngine engine, QueryEngine.Host host, MeterRegistry meters) {}
 
     public final TestNetwork network = new TestNetwork();
-    volatile int level = WireLevel.CURRENT;
     private final Path folder;
     private final ThreadScheduler scheduler = new ThreadScheduler("test");
     private final Map<String, Node> nodes = new TreeMap<>();
@@ -75,7 +73,7 @@ public class TestCluster implements AutoCloseable {
         Catalog catalog = new Catalog() {
             @Override
             public ClusterState state() {
-                return new ClusterState(1, members, indices).withLevel(level);
+                return new ClusterState(1, members, indices);
             }
 
             @Override

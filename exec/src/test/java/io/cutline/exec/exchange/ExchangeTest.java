@@ -215,24 +215,6 @@ class ExchangeTest {
     }
 
     @Test
-    void aSmallNodeThatWasDownGetsItsShareBackOverTwoMinutes() {
-        SimulatedScans scans = new SimulatedScans(10);
-        scans.beSmall();
-        String victim = warmUp(scans);
-        scans.list(victim, false);
-        scans.list(victim, true);
-        List<Integer> requests = new ArrayList<>();
-        for (int halfMinute = 0; halfMinute < 5; halfMinute++) {
-            scans.requestsByNode.clear();
-            scans.load(300, Duration.ofMillis(100));
-            exact(scans, halfMinute);
-            requests.add(scans.requestsByNode.getOrDefault(victim, 0));
-        }
-        assertThat(requests.subList(1, 4)).isSorted();
-        assertThat(requests.get(1)).isPositive().isLessThan(requests.getLast() / 2);
-    }
-
-    @Test
     void hedgesStayWithinTheBudgetWhenEveryNodeIsSlow() {
         SimulatedScans scans = new SimulatedScans(4);
         warmUp(scans);

@@ -39,15 +39,6 @@ class RelayTest {
     }
 
     @Test
-    void andSoAmongSmallNodes() {
-        Seeds.run(100, 1000, seed -> {
-            SimulatedScans scans = new SimulatedScans(seed, new Branching(1, 2 + (int) (seed % 3)));
-            scans.beSmall();
-            ExchangeTest.scanThroughFaults(scans, seed);
-        });
-    }
-
-    @Test
     void aShardWithNoReplicaLeftFailsTheScanPromptly() {
         for (Consumer<SimNode> fault : List.<Consumer<SimNode>>of(SimNode::crash, SimNode::pause)) {
             SimulatedScans scans = new SimulatedScans(6, new Branching(1, 4));
@@ -193,14 +184,12 @@ class RelayTest {
         return scans;
     }
 
-    /** Its index lies where a real one would, once it has grown. */
+    /** Its index lies where a real one would. */
     static SimulatedScans cluster(int nodes, Branching branching) {
         Map<String, NodeInfo> infos = new TreeMap<>();
         names(nodes).forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", "", true, false)));
         var groups = InitialPlacement.groups(
-                new ClusterState(1, infos, Map.of()),
-                new IndexSettings(SHARDS, 2, 10, Math.min(nodes, SHARDS)),
-                new SplittableRandom(0));
+                new ClusterState(1, infos, Map.of()), new IndexSettings(SHARDS, 2, 10), new SplittableRandom(0));
         SimulatedScans scans = new SimulatedScans(0, branching, names(nodes), groups);
         scans.serviceTime = Duration.ofMillis(1);
         return scans;

@@ -85,16 +85,10 @@ final class SimulatedScans {
     final Map<String, Integer> requestsByNode = new TreeMap<>();
     final Map<String, ScanReply.Reason> refusing = new HashMap<>();
     final Set<String> overloaded = new HashSet<>();
-<<<<<<< HEAD
-    /** How many more requests a worker takes {@link #coldness} longer over, as one does that has just started. */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** How many more requests a worker takes 80 ms longer over, as one does that has just started. */
-=======
     /** Workers that lack a projection. They decline what they may, and count the rest. */
     final Map<String, Integer> servedWithoutProjection = new HashMap<>();
 
-    /** How many more requests a worker takes 80 ms longer over, as one does that has just started. */
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    /** How many more requests a worker takes {@link #coldness} longer over, as one does that has just started. */
     final Map<String, Integer> coldRequests = new HashMap<>();
 
     Duration coldness = Duration.ofMillis(80);
@@ -109,12 +103,6 @@ final class SimulatedScans {
     Optional<Duration> longestQueue = Optional.empty();
 
     Duration serviceTime = Duration.ofMillis(2);
-    /** Workers whose scans keep their one core from everything else for this long, with no queue that they know of. */
-    final Map<String, Duration> computing = new HashMap<>();
-
-    /** The coordinators that have a door. Scans that it refuses end as overloaded. */
-    final Map<String, Admission> doors = new HashMap<>();
-
     private final Map<String, Long> freeFromNanos = new HashMap<>();
     private IndexInfo index;
     private ClusterState known;
@@ -181,42 +169,13 @@ final class SimulatedScans {
                 .toList();
     }
 
-    /** Lists so many small nodes that all use their timings. */
-    void beSmall() {
-        Map<String, NodeInfo> small = new HashMap<>();
-        for (int i = 0; i < 20; i++) {
-            small.put(
-                    "small" + i,
-                    new NodeInfo("small" + i, "", "", "", "", true, false, new NodeTraits(1, true, false)));
-        }
-        known = known.withNodes(small);
-        dispatchers.values().forEach(exchanges -> exchanges.health.see(known));
-    }
-
-    /** Has the metadata list a worker as up or down. */
-    void list(String worker, boolean up) {
-        Map<String, NodeInfo> nodes = new HashMap<>(known.nodes());
-        nodes.put(worker, new NodeInfo(worker, "", "", "", "", up, false));
-        known = known.withNodes(nodes);
-        dispatchers.values().forEach(exchanges -> exchanges.health.see(known));
-    }
-
     long heldByRelays() {
         return relayMemory.values().stream().mapToLong(Memory::used).sum();
     }
 
     private ExchangeManager startExchanges(SimNode node) {
         Translator translator = keys.map(known -> known.start(node)).orElseGet(() -> translator(node));
-        var health = new PeerHealth(node, node);
-        health.see(catalog.state());
-        var exchanges = new ExchangeManager(
-                health,
-                node,
-                catalog,
-                branching,
-                translator,
-                (worker, delay) ->
-                        Optional.ofNullable(doors.get(node.self())).ifPresent(door -> door.heard(worker, delay)));
+        var exchanges = new ExchangeManager(new PeerHealth(node, node), node, catalog, branching, translator, (_, _) -> {});
         dispatchers.put(node.self(), exchanges);
         return exchanges;
     }
@@ -253,7 +212,6 @@ final class SimulatedScans {
             if (overloaded.contains(name) || wait.compareTo(longestQueue.orElse(wait)) > 0) {
                 return CompletableFuture.failedFuture(ErrorCode.OVERLOADED.error("its queue is full"));
             }
-            node.compute(computing.getOrDefault(name, Duration.ZERO));
             if (longestQueue.isPresent()) {
                 freeFromNanos.put(name, sim.nowNanos() + wait.plus(serviceTime).toNanos());
             }
@@ -348,7 +306,7 @@ final class SimulatedScans {
         for (int i = 0; i < count; i++) {
             started++;
             SimNode coordinator = node(coordinators.get());
-            coordinator.execute(() -> admitAndScan(coordinator));
+            coordinator.execute(() -> scan(coordinator));
             sim.run(interval);
         }
     }
@@ -372,25 +330,7 @@ final class SimulatedScans {
         return ended;
     }
 
-    private void admitAndScan(SimNode coordinator) {
-        long startNanos = sim.nowNanos();
-        Admission door = doors.get(coordinator.self());
-        if (door == null) {
-            scan(coordinator, startNanos, () -> {});
-            return;
-        }
-        CompletableFuture.completedFuture(door)
-                .thenApply(_ -> door.enter(0, Duration.ofSeconds(2)))
-                .thenCompose(ticket -> ticket.admitted().thenRun(() -> scan(coordinator, startNanos, ticket::close)))
-                .exceptionally(refusal -> {
-                    Duration took = Duration.ofNanos(sim.nowNanos() - startNanos);
-                    results.add(new Result(
-                            List.of(), Optional.of(CutlineException.of(refusal)), took, sim.nowNanos(), Traffic.NONE));
-                    return null;
-                });
-    }
-
-    private void scan(SimNode coordinator, long startNanos, Runnable ended) {
+    private void scan(SimNode coordinator) {
         List<ShardCursor> cursors = IntStream.range(0, index.settings().shards())
                 .mapToObj(shard -> ShardCursor.start(shard, ROWS_PER_BATCH - 1))
                 .toList();
@@ -414,12 +354,11 @@ final class SimulatedScans {
                 coordinator,
                 dispatchers.get(coordinator.self()).open(job, local, memory),
                 new ArrayList<>(),
-                startNanos,
-                ended);
+                sim.nowNanos());
     }
 
     private void read(
-            SimNode coordinator, Exchange<Packed> exchange, List<Long> rows, long startNanos, Runnable ended) {
+            SimNode coordinator, Exchange<Packed> exchange, List<Long> rows, long startNanos) {
         exchange.next().whenComplete((page, failure) -> {
             if (failure == null && page.isPresent()) {
                 for (Batch batch : page.get().unpack(ScanReply.Rows.class).batches()) {
@@ -429,7 +368,7 @@ final class SimulatedScans {
                 // A reader that is slow lets pages pile up, and holds back new requests.
                 coordinator.schedule(
                         Duration.ofMillis(fickle() ? 30 : 0),
-                        () -> read(coordinator, exchange, rows, startNanos, ended));
+                        () -> read(coordinator, exchange, rows, startNanos));
             } else {
                 exchange.close();
                 results.add(new Result(
@@ -438,7 +377,6 @@ final class SimulatedScans {
                         Duration.ofNanos(sim.nowNanos() - startNanos),
                         sim.nowNanos(),
                         exchange.traffic()));
-                ended.run();
             }
         });
     }

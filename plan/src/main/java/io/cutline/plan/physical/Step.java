@@ -30,7 +30,7 @@ public sealed interface Step {
     record KeyAtPlace(int table, int column) implements Step {}
 
     /** Gives each place that one column has, once and in rising order, in which they pack into a few bits each. */
-    @Tag(value = 30, since = 1)
+    @Tag(30)
     record DistinctPlaces(int column) implements Step {}
 
     /**

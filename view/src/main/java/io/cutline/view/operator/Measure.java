@@ -68,14 +68,7 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, RetractableA
                         call.type() != Type.DOUBLE
                                 && !(call.distinct()
                                         && valueOf(call, types).type().hasSpellings());
-<<<<<<< HEAD
-                    case ANY_VALUE -> false;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                                        && hasSpellings(valueOf(call, types).type()));
-                    case ANY_VALUE -> false;
-=======
                     default -> false;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 });
     }
 
