@@ -182,13 +182,12 @@ public final class FakeSessions implements Sessions {
         }
 
         @Override
-<<<<<<< HEAD
         public void beginImplicit() {}
 
         @Override
         public void endImplicit() {}
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+
+        @Override
         public Subtransaction subtransaction() {
             return () -> status == Status.FAILED;
         }
@@ -197,7 +196,6 @@ public final class FakeSessions implements Sessions {
         public int processId() {
             return 1;
         }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
         @Override
         public void fail() {

@@ -15,8 +15,10 @@ public sealed interface CursorCommand extends Result {
      * The query has started, and so has its cut.
      *
      * @param held whether the cursor outlasts a commit
+     * @param statementBytes what the query's tokens and plan take, which the cursor keeps
      */
-    record Declare(String name, Result query, boolean held, boolean binary) implements CursorCommand {
+    record Declare(String name, Result query, boolean held, boolean binary, long statementBytes)
+            implements CursorCommand {
         @Override
         public String tag(long rowsSent) {
             return "DECLARE CURSOR";

@@ -32,16 +32,14 @@ public interface Prepared {
     /** Empty if the statement gives no rows, as SET does. */
     Optional<List<Column>> columns();
 
-<<<<<<< HEAD
     /** What it keeps beyond what was made of its text, which a session has charged on reading that. */
     default long extraBytes() {
         return 0;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
     /** The cursor that a FETCH reads. Its columns are the statement's, although {@link #columns} cannot know them. */
     default Optional<String> fetchesFrom() {
         return Optional.empty();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** Whether the text held no statement at all. Running it does nothing. */

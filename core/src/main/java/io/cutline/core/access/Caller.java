@@ -37,9 +37,9 @@ public record Caller(
         return new Caller(name, rights, loginHolds, limits, other);
     }
 
-    /** Whether what the other does is this caller's own. */
-    public boolean isSameUser(Caller other) {
-        return name.equals(other.name) && loginHolds.getAsBoolean();
+    /** Whether what the user of this name does is this caller's own. */
+    public boolean isUser(String user) {
+        return name.equals(user) && loginHolds.getAsBoolean();
     }
 
     public Optional<Limit> limit(Limit.Resource resource) {

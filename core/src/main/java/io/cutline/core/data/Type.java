@@ -125,7 +125,19 @@ public enum Type {
         return switch (this) {
             case REAL, DOUBLE, NUMERIC, INTERVAL -> true;
             case BOOLEAN, SMALLINT, INTEGER, OID, BIGINT, TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, UNKNOWN, JSON -> false;
-            case BOOLEAN_ARRAY, SMALLINT_ARRAY, INTEGER_ARRAY, OID_ARRAY, BIGINT_ARRAY, NUMERIC_ARRAY, REAL_ARRAY, DOUBLE_ARRAY, TEXT_ARRAY, DATE_ARRAY, TIMESTAMP_ARRAY, TIMESTAMPTZ_ARRAY, INTERVAL_ARRAY -> element.hasSpellings();
+            case BOOLEAN_ARRAY,
+                    SMALLINT_ARRAY,
+                    INTEGER_ARRAY,
+                    OID_ARRAY,
+                    BIGINT_ARRAY,
+                    NUMERIC_ARRAY,
+                    REAL_ARRAY,
+                    DOUBLE_ARRAY,
+                    TEXT_ARRAY,
+                    DATE_ARRAY,
+                    TIMESTAMP_ARRAY,
+                    TIMESTAMPTZ_ARRAY,
+                    INTERVAL_ARRAY -> element.hasSpellings();
         };
     }
 

@@ -1,11 +1,7 @@
 package io.cutline.server.pg;
 
-<<<<<<< HEAD
-import io.cutline.core.cpu.Effort;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.core.ErrorCode;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
@@ -30,16 +26,10 @@ final class Cursor implements AutoCloseable {
     private boolean ended;
     private boolean failed;
 
-<<<<<<< HEAD
     /** If so, the result has the batch that the position is in. */
-    private boolean suspended;
+    private boolean givenBack;
 
-    Cursor(Result result, Formats formats) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    Cursor(Result result, Formats formats) {
-=======
     Cursor(Result result) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.result = result;
     }
 
@@ -57,74 +47,39 @@ final class Cursor implements AutoCloseable {
      *
      * @param checkpoint runs before each wait for rows, and may throw
      */
-<<<<<<< HEAD
-    void send(Output out, long limit, Zone zone, Runnable checkpoint) {
-        Effort.under(result::checkpoint, () -> sendRows(out, limit, zone, checkpoint));
-    }
-
-    private void sendRows(Output out, long limit, Zone zone, Runnable checkpoint) {
-        if (result instanceof CopyResult replica && !ended) {
-            replica(replica, out, zone, checkpoint);
-            return;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    void send(Output out, long limit, Zone zone, Runnable checkpoint) {
-        if (result instanceof CopyResult replica && !ended) {
-            replica(replica, out, zone, checkpoint);
-            return;
-=======
     long read(long limit, Reader reader, Runnable checkpoint) {
         if (failed) {
             // The client cannot know which rows the failed read took.
             throw ErrorCode.CANCELLED.error("this cursor has failed, and can only be closed");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
-<<<<<<< HEAD
-        if (suspended) {
-            batch = result.next().orElseThrow();
-            suspended = false;
-        }
-        long sent = 0;
-        while (sent < limit && hasRows(checkpoint)) {
-            int count = (int) Math.min(batch.rows() - position, limit - sent);
-            out.dataRows(batch, position, position + count, formats, zone);
-            position += count;
-            sent += count;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        long sent = 0;
-        while (sent < limit && hasRows(checkpoint)) {
-            int count = (int) Math.min(batch.rows() - position, limit - sent);
-            out.dataRows(batch, position, position + count, formats, zone);
-            position += count;
-            sent += count;
-=======
-        long done = 0;
         try {
-            while (done < limit && hasRows(checkpoint)) {
-                int count = (int) Math.min(batch.rows() - position, limit - done);
-                reader.read(batch, position, position + count);
-                position += count;
-                done += count;
-            }
+            return Effort.under(result::checkpoint, () -> readRows(limit, reader, checkpoint));
         } catch (RuntimeException e) {
             failed = true;
+            batch = NO_ROWS;
             close();
             throw e;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
-<<<<<<< HEAD
-        if (ended) {
-            out.commandComplete(result.tag(sent));
-        } else {
+    }
+
+    private long readRows(long limit, Reader reader, Runnable checkpoint) {
+        if (givenBack) {
+            batch = result.next().orElseThrow();
+            givenBack = false;
+        }
+        long done = 0;
+        while (done < limit && hasRows(checkpoint)) {
+            int count = (int) Math.min(batch.rows() - position, limit - done);
+            reader.read(batch, position, position + count);
+            position += count;
+            done += count;
+        }
+        if (batch.rows() > 0) {
             result.unread(batch);
             batch = NO_ROWS;
-            suspended = true;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (ended) {
-            out.commandComplete(result.tag(sent));
-        } else {
-=======
+            givenBack = true;
+        }
         if (!ended) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             result.suspend();
         }
         return done;

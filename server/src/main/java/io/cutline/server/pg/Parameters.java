@@ -40,24 +40,14 @@ final class Parameters {
             } else if (formats.isBinary(i)) {
                 values.add(digits.add(fitting(types.get(i), binary(types.get(i), bind.bytes(length)))));
             } else {
-<<<<<<< HEAD
                 String text = Message.utf8(bind.bytes(length));
-                Object value =
-                        fitting(types.get(i), statement.parse(i, types.get(i).type(), text, zone));
-                values.add(types.get(i) == PgType.FLOAT4 ? narrowed((Double) value, text) : digits.add(value));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                Object value = statement.parse(i, types.get(i).type(), Message.utf8(bind.bytes(length)), zone);
-                values.add(types.get(i) == PgType.FLOAT4 ? narrowed((Double) value) : digits.add(value));
-=======
-                Object value = statement.parse(i, types.get(i).type(), Message.utf8(bind.bytes(length)), zone);
-                values.add(digits.add(value));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                values.add(digits.add(
+                        fitting(types.get(i), statement.parse(i, types.get(i).type(), text, zone))));
             }
         }
         return values;
     }
 
-<<<<<<< HEAD
     /** Refuses what PostgreSQL would shorten or wrap round. */
     private static Object fitting(PgType type, Object value) {
         if (type == PgType.NAME && ((String) value).getBytes(StandardCharsets.UTF_8).length > 63) {
@@ -68,17 +58,6 @@ final class Parameters {
         return value;
     }
 
-    /** The text is read again, since rounding twice can give the real's neighbour. */
-    private static double narrowed(double value, String text) {
-        float narrow = Double.isFinite(value) ? Float.parseFloat(text) : (float) value;
-        if ((Float.isInfinite(narrow) && Double.isFinite(value)) || (narrow == 0 && value != 0)) {
-            throw ErrorCode.OUT_OF_RANGE.error(value, " is out of range for type real");
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private static double narrowed(double value) {
-        float narrow = (float) value;
-        if (Float.isInfinite(narrow) && Double.isFinite(value)) {
-            throw ErrorCode.OUT_OF_RANGE.error(value, " is out of range for type real");
-=======
     private static SqlArray array(Type type, ByteBuffer bytes) {
         try {
             int dimensions = bytes.getInt();
@@ -108,7 +87,6 @@ final class Parameters {
             return new SqlArray(elements.build());
         } catch (BufferUnderflowException | IndexOutOfBoundsException _) {
             throw ErrorCode.INVALID_BINARY.error("incorrect binary data format for an array");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 

@@ -161,28 +161,14 @@ final class PgConnection {
 
     private void bind(Message message) {
         String name = message.string();
-<<<<<<< HEAD
         String statementName = message.string();
         Statement statement = statements.use(statementName);
         sql = statement.sql();
-        List<Object> values = Parameters.read(message, statement, session.timeZone());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        Statement statement = recall(message.string());
-        List<Object> values = Parameters.read(message, statement, session.timeZone());
-=======
-        Statement statement = recall(message.string());
         List<Object> values =
                 portals.charging(charge -> Parameters.read(message, statement, session.timeZone(), charge));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Formats formats = message.formats();
-<<<<<<< HEAD
         message.requireEnd();
-        statement.columns().ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        statement.columns().ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
-=======
         columnsOf(statement).ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         portals.add(
                 name,
                 new Portal(
@@ -192,13 +178,8 @@ final class PgConnection {
                                 .mapToLong(value -> BOX_BYTES + ObjectVector.widthOf(value))
                                 .sum(),
                         formats,
-<<<<<<< HEAD
+                        session.subtransaction(),
                         session.hold(statementName)));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                        formats));
-=======
-                        session.subtransaction()));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         out.signal(Signal.BIND_COMPLETE);
     }
 
@@ -234,12 +215,7 @@ final class PgConnection {
         sql = portal.statement().map(Statement::sql).orElse("");
         Session.Status before = session.status();
         checkpoint();
-<<<<<<< HEAD
         session.beginImplicit();
-        portal.cursor(session).send(out, maxRows > 0 ? maxRows : Long.MAX_VALUE, session.timeZone(), this::checkpoint);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        portal.cursor(session).send(out, maxRows > 0 ? maxRows : Long.MAX_VALUE, session.timeZone(), this::checkpoint);
-=======
         if (portal.cursor(session).result() instanceof CursorCommand command) {
             if (maxRows > 0
                     && command instanceof CursorCommand.Fetch fetch
@@ -252,7 +228,6 @@ final class PgConnection {
         } else {
             send(portal.cursor(session), maxRows > 0 ? maxRows : Long.MAX_VALUE, portal.formats());
         }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         closePortalsIfEnded(before);
     }
 
@@ -277,12 +252,7 @@ final class PgConnection {
         long rows = 0;
         switch (command) {
             case CursorCommand.Declare declare -> {
-                try {
-                    portals.add(declare.name(), new Portal(declare, valueBytes, session.subtransaction()));
-                } catch (RuntimeException e) {
-                    declare.close();
-                    throw e;
-                }
+                portals.add(declare.name(), new Portal(declare, valueBytes, session.subtransaction()));
                 declare.query().suspend();
             }
             case CursorCommand.Fetch fetch -> {
@@ -296,7 +266,7 @@ final class PgConnection {
                 rows = source.cursor(session)
                         .read(fetch.rows(), fetch.move() ? (_, _, _) -> {} : sender(formats), this::checkpoint);
             }
-            case CursorCommand.Close close when close.name() == null -> portals.closeIf(_ -> true);
+            case CursorCommand.Close close when close.name() == null -> portals.closeAll();
             case CursorCommand.Close close -> {
                 portals.get(close.name());
                 portals.close(close.name());
@@ -315,19 +285,11 @@ final class PgConnection {
     }
 
     private void ready() {
-<<<<<<< HEAD
+        closePortals(session.status() == Session.Status.IDLE);
         if (session.status() == Session.Status.IDLE) {
-            portals.closeAll();
             session.endImplicit();
             statements.shelveUnnamed();
         }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (session.status() == Session.Status.IDLE) {
-            portals.closeAll();
-        }
-=======
-        closePortals(session.status() == Session.Status.IDLE);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Map<String, String> settings = session.reportedSettings();
         if (!settings.equals(reported)) {
             settings.forEach((name, value) -> {

@@ -20,14 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-<<<<<<< HEAD
-import java.util.concurrent.atomic.AtomicInteger;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
-=======
-import java.util.concurrent.Future;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
 /** Reads what a new connection asks for: a session, or the cancelling of another connection's query. */
 public final class PgProtocol implements Protocol {
@@ -39,33 +31,22 @@ public final class PgProtocol implements Protocol {
     private static final String PROTOCOL = "sql";
 
     private final Sessions sessions;
-<<<<<<< HEAD
     private final Budget shortMessages;
     private final Budget longMessages;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private final Budget budget;
-=======
-    private final Budget budget;
     private final AuditLog audit;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private final Optional<Security> security;
     private final Map<CancelKey, PgConnection> conversations = new ConcurrentHashMap<>();
 
     private final SecureRandom secrets = new SecureRandom();
 
     public PgProtocol(
-<<<<<<< HEAD
             Sessions sessions,
             Budget shortMessages,
             Budget longMessages,
             MeterRegistry meters,
-            Optional<Security> security) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    public PgProtocol(Sessions sessions, Budget budget, MeterRegistry meters, Optional<Security> security) {
-=======
-            Sessions sessions, Budget budget, MeterRegistry meters, Optional<Security> security, AuditLog audit) {
+            Optional<Security> security,
+            AuditLog audit) {
         this.audit = audit;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.security = security;
         this.sessions = sessions;
         this.shortMessages = shortMessages;
@@ -157,19 +138,9 @@ public final class PgProtocol implements Protocol {
         return caller.auditedBy(audit.of(Optional.of(caller.name()), PROTOCOL, client.address()));
     }
 
-<<<<<<< HEAD
     private void converse(Client client, Input in, Output out, Session session) {
-        CancelKey key = new CancelKey(lastProcess.incrementAndGet(), secrets.nextInt());
+        CancelKey key = new CancelKey(session.processId(), secrets.nextInt());
         try (session) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private void converse(Client client, Input in, Output out, Map<String, String> settings, Caller caller) {
-        CancelKey key = new CancelKey(lastProcess.incrementAndGet(), secrets.nextInt());
-        try (Session session = sessions.open(settings, caller)) {
-=======
-    private void converse(Client client, Input in, Output out, Map<String, String> settings, Caller caller) {
-        try (Session session = sessions.open(settings, caller)) {
-            CancelKey key = new CancelKey(session.processId(), secrets.nextInt());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             PgConnection connection = new PgConnection(session, in, out);
             conversations.put(key, connection);
             try {

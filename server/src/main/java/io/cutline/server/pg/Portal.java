@@ -1,13 +1,8 @@
 package io.cutline.server.pg;
 
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import io.cutline.core.ErrorCode;
-=======
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.sql.CursorCommand;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.sql.Result;
 import io.cutline.sql.ResultTypeChanged;
 import io.cutline.sql.Session;
@@ -20,29 +15,20 @@ final class Portal implements AutoCloseable {
     private final List<Object> values;
     private final Formats formats;
     private final long valueBytes;
-<<<<<<< HEAD
     private final Runnable releaseStatement;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
     private final Session.Subtransaction openedIn;
     private final boolean held;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private Cursor cursor;
     private boolean commandTaken;
 
-<<<<<<< HEAD
-    Portal(Statement statement, List<Object> values, long valueBytes, Formats formats, Runnable releaseStatement) {
-        this.releaseStatement = releaseStatement;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    Portal(Statement statement, List<Object> values, long valueBytes, Formats formats) {
-=======
     Portal(
             Statement statement,
             List<Object> values,
             long valueBytes,
             Formats formats,
-            Session.Subtransaction openedIn) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            Session.Subtransaction openedIn,
+            Runnable releaseStatement) {
+        this.releaseStatement = releaseStatement;
         this.valueBytes = valueBytes;
         this.statement = Optional.of(statement);
         this.values = values;
@@ -53,7 +39,8 @@ final class Portal implements AutoCloseable {
 
     /** @param valueBytes what the query's parameters take */
     Portal(CursorCommand.Declare declared, long valueBytes, Session.Subtransaction openedIn) {
-        this.valueBytes = valueBytes;
+        this.releaseStatement = () -> {};
+        this.valueBytes = valueBytes + declared.statementBytes();
         this.statement = Optional.empty();
         this.values = List.of();
         this.formats = declared.binary() ? Formats.BINARY : Formats.TEXT;
@@ -110,14 +97,8 @@ final class Portal implements AutoCloseable {
 
     @Override
     public void close() {
-<<<<<<< HEAD
         releaseStatement.run();
-        if (cursor != null) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (cursor != null) {
-=======
         if (cursor != null && !commandTaken) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             cursor.close();
         }
     }

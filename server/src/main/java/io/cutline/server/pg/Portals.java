@@ -25,13 +25,7 @@ final class Portals {
         this.session = session;
     }
 
-<<<<<<< HEAD
     /** Only the unnamed portal may be replaced. One that is refused is closed. */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** Only the unnamed portal may be replaced. */
-=======
-    /** Only the unnamed portal may be replaced. If this fails, closing the new one is up to the caller. */
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     void add(String name, Portal portal) {
         try {
             requireFree(name);
@@ -90,6 +84,10 @@ final class Portals {
             portal.close();
             charge(-bytesOf(name, portal));
         });
+    }
+
+    void closeAll() {
+        closeIf(_ -> true);
     }
 
     void closeIf(Predicate<Portal> over) {

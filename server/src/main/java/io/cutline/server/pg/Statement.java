@@ -54,14 +54,13 @@ record Statement(Prepared prepared, String sql, List<Optional<PgType>> declared,
     }
 
     @Override
-<<<<<<< HEAD
     public long extraBytes() {
         return prepared.extraBytes() + (long) BYTES_PER_PARAMETER * wireTypes.size();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
+    @Override
     public Optional<String> fetchesFrom() {
         return prepared.fetchesFrom();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     @Override

@@ -36,13 +36,8 @@ class PgProtocolTest {
 
     @BeforeEach
     void listen() throws IOException {
-<<<<<<< HEAD
-        var protocol = new PgProtocol(sessions, ofShort, budget, new SimpleMeterRegistry(), Optional.empty());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry(), Optional.empty());
-=======
-        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry(), Optional.empty(), AuditLog.OFF);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        var protocol =
+                new PgProtocol(sessions, ofShort, budget, new SimpleMeterRegistry(), Optional.empty(), AuditLog.OFF);
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,

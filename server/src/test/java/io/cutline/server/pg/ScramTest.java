@@ -80,17 +80,12 @@ class ScramTest implements Catalog {
 
     private int listen(Security secured) throws IOException {
         var protocol = new PgProtocol(
-<<<<<<< HEAD
                 new FakeSessions(),
                 new Budget(1 << 20),
                 new Budget(1 << 20),
                 new SimpleMeterRegistry(),
-                Optional.of(secured));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                new FakeSessions(), new Budget(1 << 20), new SimpleMeterRegistry(), Optional.of(secured));
-=======
-                new FakeSessions(), new Budget(1 << 20), new SimpleMeterRegistry(), Optional.of(secured), AuditLog.OFF);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                Optional.of(secured),
+                AuditLog.OFF);
         return ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,

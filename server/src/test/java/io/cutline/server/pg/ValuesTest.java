@@ -90,16 +90,9 @@ class ValuesTest {
             bind.setInt32(6, bind.size() - 10);
             assertThat(Parameters.read(
                             new Message(drain(bind)),
-<<<<<<< HEAD
                             new Statement(null, "", List.of(), List.of(PgType.of(type))),
-                            Zone.UTC))
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                            new Message(drain(bind)), new Statement(null, "", List.of(PgType.of(type))), Zone.UTC))
-=======
-                            new Statement(null, "", List.of(PgType.of(type))),
                             Zone.UTC,
                             _ -> {}))
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                     .containsExactly(value);
         });
     }

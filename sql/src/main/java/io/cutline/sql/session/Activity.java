@@ -195,16 +195,8 @@ public final class Activity implements MeterBinder {
                 query.sql().replaceAll("\\p{Cntrl}", " "));
     }
 
-<<<<<<< HEAD
-    private static boolean maySee(Caller viewer, Entry entry) {
-        return viewer.isClusterAdmin() || viewer.isSameUser(entry.caller());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private static boolean maySee(Caller viewer, Entry entry) {
-        return viewer.isClusterAdmin() || viewer.name().equals(entry.caller().name());
-=======
     private static boolean maySee(Caller viewer, String user) {
-        return viewer.name().equals(user) || viewer.isClusterAdmin();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        return viewer.isClusterAdmin() || viewer.isUser(user);
     }
 
     private Running describe(long id, Entry entry) {

@@ -112,21 +112,9 @@ final class CancellationToken implements AutoCloseable {
         ticket.ifPresent(held -> held.used(cpuNanos));
     }
 
-<<<<<<< HEAD
-    void onClose(Runnable action) {
-        Runnable earlier = closed;
-        closed = () -> {
-            earlier.run();
-            action.run();
-        };
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    void onClose(Runnable action) {
-        closed = action;
-=======
     /** The action is told why the statement failed, if it did. */
     void onClose(Consumer<Optional<CutlineException>> action) {
-        closed = action;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        closed = closed.andThen(action);
     }
 
     /** Says why the statement has failed, before this is closed. */

@@ -7,7 +7,6 @@ import io.cutline.core.access.Caller;
 import io.cutline.core.access.Rights;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
-import io.cutline.core.wire.Added;
 import io.cutline.plan.algebra.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,16 +25,13 @@ public final class ClusterActivity {
      *
      * @param most how many queries to list, or zero for all
      */
-    public record Viewer(
-            String name,
-            boolean admin,
-            @Added(tag = 0, skippable = true) int most) {
+    public record Viewer(String name, boolean loginHolds, boolean admin, int most) {
         private static Viewer of(Caller caller, int most) {
-            return new Viewer(caller.name(), caller.isClusterAdmin(), most);
+            return new Viewer(caller.name(), caller.loginHolds().getAsBoolean(), caller.isClusterAdmin(), most);
         }
 
         private Caller caller() {
-            return new Caller(name, () -> admin ? Rights.ALL : new Rights(Map.of()));
+            return new Caller(name, () -> admin ? Rights.ALL : new Rights(Map.of()), () -> loginHolds);
         }
     }
 
@@ -43,18 +39,14 @@ public final class ClusterActivity {
      * @param answered false for a node that did not say in time what it runs
      * @param cutShort whether it runs more than these
      */
-    public record Listing(
-            String node,
-            boolean answered,
-            List<Activity.Running> queries,
-            @Added(tag = 0, skippable = true) boolean cutShort) {
+    public record Listing(String node, boolean answered, List<Activity.Running> queries, boolean cutShort) {
         /** What to tell the reader in place of the queries that are missing, if any are. */
         public Optional<String> gap() {
             return answered ? Optional.of("more queries are not listed").filter(_ -> cutShort) : Optional.of(SILENT);
         }
     }
 
-    /** @param answered as above. A node of a build that keeps no history does not answer */
+    /** @param answered as above */
     public record History(String node, boolean answered, List<Activity.Ended> queries) {}
 
     public static final String SILENT = "node does not answer";

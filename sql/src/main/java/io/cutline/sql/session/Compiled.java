@@ -31,14 +31,8 @@ import java.util.function.BiPredicate;
 /**
  * A planned query, with what it takes to run it. Any number of sessions may share it, unless it reads the catalog.
  *
-<<<<<<< HEAD
- * @param listsIndices whether it holds the catalog's rows about which indices and fields there are
- * @param extraBytes what it takes beyond {@link #BYTES_PER_TOKEN}
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
- * @param listsIndices whether it holds the catalog's rows about which indices and fields there are
-=======
  * @param baseTables those of the catalog's whose rows it holds
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+ * @param extraBytes what it takes beyond {@link #BYTES_PER_TOKEN}
  */
 record Compiled(
         Statement.Mode mode,
@@ -52,21 +46,14 @@ record Compiled(
         Map<String, String> aliases,
         boolean usesZone,
         boolean readsCatalog,
-<<<<<<< HEAD
-        boolean listsIndices,
+        Set<String> baseTables,
+        List<Effect> effects,
         long extraBytes) {
     /** An estimate of what an ordinary plan takes for each token of its statement. */
     static final int BYTES_PER_TOKEN = 128;
 
     private static final long BYTES_PER_COLUMN = 32;
 
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        boolean listsIndices) {
-=======
-        Set<String> baseTables,
-        List<Effect> effects,
-        int impliedLiterals) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private static final List<Column> PLAN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT));
 
     /** A result is described in one message, and {@code *} repeats a name without making the statement any longer. */
@@ -99,34 +86,20 @@ record Compiled(
             found.add(name);
             return tables.find(name, readable);
         };
-<<<<<<< HEAD
         Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), zone, state, noting, memory);
+        if (read.mode() == Statement.Mode.EXPLAIN_ANALYZE && !bound.effects().isEmpty()) {
+            throw ErrorCode.UNSUPPORTED.error("EXPLAIN ANALYZE of pg_cancel_backend or set_config is not supported");
+        }
         Plan plan = LogicalPlanner.plan(bound.rows());
         PlanSize size = PlanSize.of(plan, List.of());
         // The catalog's rows are constants of the plan's own. The names are written out for a client.
         long bytes = (bound.readsCatalog() ? size.decodedBytes() : size.heapBytes())
                 + BYTES_PER_COLUMN * bound.columns().size()
                 + 2 * lengthOfNames(bound.columns());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), zone, state, noting);
-=======
-        Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), zone, state, noting);
-        if (read.mode() == Statement.Mode.EXPLAIN_ANALYZE && !bound.effects().isEmpty()) {
-            throw ErrorCode.UNSUPPORTED.error("EXPLAIN ANALYZE of pg_cancel_backend or set_config is not supported");
-        }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return new Compiled(
                 read.mode(),
-<<<<<<< HEAD
                 plan,
-                read.mode() == Statement.Mode.RUN ? bound.columns() : PLAN_COLUMNS,
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                LogicalPlanner.plan(bound.rows()),
-                read.mode() == Statement.Mode.RUN ? bound.columns() : PLAN_COLUMNS,
-=======
-                LogicalPlanner.plan(bound.rows()),
                 read.mode() == Statement.Mode.RUN ? Effect.typed(bound.columns(), bound.effects()) : PLAN_COLUMNS,
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 bound.parameterTypes(),
                 bound.instantParameters(),
                 bound.instantColumns(),
@@ -135,50 +108,33 @@ record Compiled(
                 bound.aliases(),
                 bound.usesZone(),
                 bound.readsCatalog(),
-<<<<<<< HEAD
-                found.stream().anyMatch(NodeTables.SCHEMA::contains),
-                Math.max(0, bytes - (long) BYTES_PER_TOKEN * tokens.size()));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                found.stream().anyMatch(NodeTables.SCHEMA::contains));
-=======
                 Set.copyOf(found),
                 read.mode() == Statement.Mode.RUN ? bound.effects() : List.of(),
-                bound.impliedLiterals());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                Math.max(0, bytes - (long) BYTES_PER_TOKEN * tokens.size()));
     }
 
-<<<<<<< HEAD
     private static long lengthOfNames(List<Column> columns) {
         return columns.stream().mapToLong(column -> column.name().length()).sum();
     }
 
-    /** Its indices as they are now, or empty if one has since been dropped, recreated or given other fields. */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** Its indices as they are now, or empty if one has since been dropped, recreated or given new fields. */
-=======
     /** Whether it holds the catalog's rows about which indices and fields there are. */
     boolean listsIndices() {
         return !Collections.disjoint(baseTables, NodeTables.SCHEMA);
     }
 
-    /** Its indices as they are now, or empty if one has since been dropped, recreated or given new fields, or if an alias has moved. */
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    /** Its indices as they are now, or empty if one has since been dropped, recreated or given other fields, or if an alias has moved. */
     Optional<List<IndexInfo>> indicesIn(ClusterState state) {
-<<<<<<< HEAD
         return indicesIn(state, Mapping::equals);
     }
 
     /** @param fits takes an index's mapping now, and the one that was planned for */
     Optional<List<IndexInfo>> indicesIn(ClusterState state, BiPredicate<Mapping, Mapping> fits) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
         for (Map.Entry<String, String> alias : aliases.entrySet()) {
             List<IndexInfo> named = state.named(alias.getKey());
             if (named.size() != 1 || !named.getFirst().name().equals(alias.getValue())) {
                 return Optional.empty();
             }
         }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         List<IndexInfo> current = new ArrayList<>(indices.size());
         for (IndexInfo then : indices) {
             IndexInfo now = state.indices().get(then.name());

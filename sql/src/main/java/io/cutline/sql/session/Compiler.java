@@ -19,20 +19,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-<<<<<<< HEAD
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-=======
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -169,17 +158,9 @@ final class Compiler {
                 && shape.tokens().size() <= MAX_CACHED_TOKENS
                 && key.length() <= MAX_CACHED_KEY_LENGTH) {
             int bytes = 2 * key.length()
-<<<<<<< HEAD
                     + Math.clamp(compiled.extraBytes(), 0, 1 << 30)
                     + Compiled.BYTES_PER_TOKEN
                             * (TOKENS_OF_ANY_PLAN + shape.tokens().size());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                    + PLAN_BYTES_PER_TOKEN
-                            * (TOKENS_OF_ANY_PLAN + shape.tokens().size());
-=======
-                    + PLAN_BYTES_PER_TOKEN
-                            * (TOKENS_OF_ANY_PLAN + shape.tokens().size() + compiled.impliedLiterals());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             plans.put(compiled.usesZone() ? inZone(key, shape.zone()) : key, compiled, bytes);
         }
         return compiled;

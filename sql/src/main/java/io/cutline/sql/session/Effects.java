@@ -4,7 +4,6 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.plan.algebra.Lists;
-import io.cutline.sql.Session;
 import io.cutline.sql.bind.Effect;
 import io.cutline.sql.parse.Statement;
 import java.util.ArrayList;
@@ -69,6 +68,6 @@ final class Effects implements UnaryOperator<Batch> {
     private String configure(Effect.Configure setting, String value) {
         transaction.assign(new Statement.Assign(setting.name(), value, setting.local()));
         // Outside a transaction a local value ends with this statement, and so is not kept.
-        return setting.local() && transaction.status() == Session.Status.IDLE ? value : settings.get(setting.name());
+        return setting.local() && !transaction.isOpen() ? value : settings.get(setting.name());
     }
 }

@@ -46,7 +46,6 @@ final class Queries implements QueryResult.Owner {
 
     /** Starts the clock of a statement, which from now on is the one to cancel. */
     CancellationToken watch() {
-<<<<<<< HEAD
         return watch(Duration.ZERO);
     }
 
@@ -54,15 +53,10 @@ final class Queries implements QueryResult.Owner {
     CancellationToken watch(Duration spent) {
         Duration timeout = settings.duration(Setting.STATEMENT_TIMEOUT);
         Duration left = timeout.compareTo(spent) > 0 ? timeout.minus(spent) : Duration.ofNanos(1);
-        active = new CancellationToken(host.scheduler(), timeout.isZero() ? timeout : left);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        active = new CancellationToken(host.scheduler(), settings.duration(Setting.STATEMENT_TIMEOUT));
-=======
         active = new CancellationToken(
                 host.scheduler(),
-                settings.duration(Setting.STATEMENT_TIMEOUT),
+                timeout.isZero() ? timeout : left,
                 host.caller().limit(Limit.Resource.STATEMENT_TIMEOUT));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return active;
     }
 
@@ -77,7 +71,8 @@ final class Queries implements QueryResult.Owner {
     /** The result takes over the watch. If this fails, closing that is up to the caller. */
     Result start(PreparedQuery query, List<Object> values, CancellationToken watch) {
         query.refresh(transaction.number(), settings.zone(), watch);
-        watch.onClose(charge(query.extraBytes()));
+        Runnable release = charge(query.extraBytes());
+        watch.onClose(_ -> release.run());
         Snapshot snapshot = snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
         if (compiled.mode() == Statement.Mode.EXPLAIN) {
@@ -101,36 +96,15 @@ final class Queries implements QueryResult.Owner {
     private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot) {
         try {
             Engine.Query bound = bind(query.planned(), values, snapshot);
-<<<<<<< HEAD
             // Literals that were lifted are still in the tokens, and a query that has any has no other values.
             List<Expr.Literal> parameters = bound.params().subList(0, values.size());
             String zone = settings.get(Setting.TIME_ZONE);
-            LongConsumer answered = snapshot.report().isPresent()
+            boolean mayBeReplayed = snapshot.report().isPresent()
+                    && query.planned().compiled().effects().isEmpty();
+            LongConsumer answered = mayBeReplayed
                     ? cpuNanos -> host.recent().note(query.tokens(), parameters, zone, cpuNanos)
                     : _ -> {};
             return new QueryResult.Run(host.engine().start(bound), snapshot, answered);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            if (snapshot.report().isPresent()) {
-                // Literals that were lifted are still in the tokens, and a query that has any has no other values.
-                host.recent()
-                        .note(
-                                query.tokens(),
-                                bound.params().subList(0, values.size()),
-                                settings.get(Setting.TIME_ZONE));
-            }
-            return new QueryResult.Run(host.engine().start(bound), snapshot);
-=======
-            if (snapshot.report().isPresent()
-                    && query.planned().compiled().effects().isEmpty()) {
-                // Literals that were lifted are still in the tokens, and a query that has any has no other values.
-                host.recent()
-                        .note(
-                                query.tokens(),
-                                bound.params().subList(0, values.size()),
-                                settings.get(Setting.TIME_ZONE));
-            }
-            return new QueryResult.Run(host.engine().start(bound), snapshot);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         } catch (RuntimeException e) {
             snapshot.close();
             throw e;

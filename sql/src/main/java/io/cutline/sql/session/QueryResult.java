@@ -61,6 +61,9 @@ final class QueryResult implements Result {
     private boolean complete;
     private boolean suspended;
 
+    /** If so, the next rows have had their effects. */
+    private boolean givenBack;
+
     /** @param rerun starts the query at a newer cut, if that is allowed. It is used at most once, and before any row */
     QueryResult(
             Run run,
@@ -98,9 +101,10 @@ final class QueryResult implements Result {
                 suspended = false;
                 owner.resumed(watch);
             }
-            Optional<Batch> next = nextRows().map(effects);
+            Optional<Batch> next = givenBack ? nextRows() : nextRows().map(effects);
+            givenBack = false;
             // An effect that waits takes over the watch.
-            watch.onCancel(run.execution()::cancel);
+            watch.onCancel(run::cancel);
             if (next.isEmpty()) {
                 complete = true;
                 close();
@@ -117,6 +121,7 @@ final class QueryResult implements Result {
     @Override
     public void unread(Batch rows) {
         run.execution().unread(rows);
+        givenBack = true;
     }
 
     @Override

@@ -30,12 +30,11 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
         return whole.leased().thenApply(this::readable);
     }
 
-<<<<<<< HEAD
     @Override
     public boolean holdsLease() {
         return whole.holdsLease();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
     /** The caller is told that a hidden index does not exist, but the audit log is told that it was denied. */
     void auditHidden(List<Token> statement) {
         ClusterState state = whole.state();
@@ -48,7 +47,6 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
                 .filter(index -> !caller.may(Right.READ, index))
                 .findFirst()
                 .ifPresent(index -> caller.auditDenial(Right.READ, index));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private ClusterState readable(ClusterState state) {

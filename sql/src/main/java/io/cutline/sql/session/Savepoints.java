@@ -1,6 +1,7 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.sql.Session;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,20 +13,14 @@ final class Savepoints {
 
     private static final int LONGEST_NAME = 255;
 
-    private static final class Level implements Session.Subtransaction {
-        /** Null for the transaction itself. */
-        final String name;
+    private static final int BYTES_PER_LEVEL = 256;
 
-        final Settings.Saved settings;
+    /** A cursor keeps this, and so none of the settings. */
+    private static final class Fate implements Session.Subtransaction {
         boolean rolledBack;
 
         /** Once it is released, it shares the fate of the one around it. */
-        Level releasedInto;
-
-        Level(String name, Settings.Saved settings) {
-            this.name = name;
-            this.settings = settings;
-        }
+        Fate releasedInto;
 
         @Override
         public boolean isRolledBack() {
@@ -33,16 +28,27 @@ final class Savepoints {
         }
     }
 
+    /**
+     * @param name null for the transaction itself
+     * @param fixedBytes what it and the levels around it take, but for its own settings
+     */
+    private record Level(String name, Settings.Saved settings, long fixedBytes, Fate fate) {}
+
     private final Settings settings;
     private final List<Level> levels = new ArrayList<>();
 
     Savepoints(Settings settings) {
         this.settings = settings;
-        levels.add(new Level(null, settings.save()));
+        levels.add(new Level(null, settings.save(), 0, new Fate()));
     }
 
     Session.Subtransaction innermost() {
-        return levels.getLast();
+        return levels.getLast().fate;
+    }
+
+    /** What they keep beyond the present settings. */
+    long sizeInBytes() {
+        return levels.getLast().fixedBytes + settings.sizeInBytes(levels.getLast().settings);
     }
 
     boolean isEmpty() {
@@ -59,13 +65,14 @@ final class Savepoints {
                     LONGEST_NAME,
                     " characters");
         }
-        levels.add(new Level(name, settings.save()));
+        long fixedBytes = sizeInBytes() + BYTES_PER_LEVEL + ObjectVector.widthOf(name);
+        levels.add(new Level(name, settings.save(), fixedBytes, new Fate()));
     }
 
     void release(String name) {
         int position = find(name);
         List<Level> released = levels.subList(position, levels.size());
-        released.forEach(level -> level.releasedInto = levels.get(position - 1));
+        released.forEach(level -> level.fate.releasedInto = levels.get(position - 1).fate);
         released.clear();
     }
 
@@ -81,13 +88,13 @@ final class Savepoints {
 
     /** What failed is undone at once, although only a rollback lets the transaction go on. */
     void fail() {
-        levels.getLast().rolledBack = true;
+        levels.getLast().fate.rolledBack = true;
     }
 
     private void rollBackFrom(int position) {
         List<Level> undone = levels.subList(position, levels.size());
         settings.restore(undone.getFirst().settings);
-        undone.forEach(level -> level.rolledBack = true);
+        undone.forEach(level -> level.fate.rolledBack = true);
         undone.clear();
     }
 

@@ -48,14 +48,8 @@ enum Setting {
 
     // From here on they are reported to the client whenever they change.
     APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
-<<<<<<< HEAD
     CLIENT_ENCODING(
             "client_encoding", "UTF8", Syntax.supported("[\\W_]*(utf[\\W_]?8|unicode|sql[\\W_]?ascii)[\\W_]*", "UTF8")),
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    CLIENT_ENCODING("client_encoding", "UTF8", Syntax.supported("utf-?8|unicode|sql_ascii", "UTF8")),
-=======
-    CLIENT_ENCODING("client_encoding", "UTF8", Syntax.supported("'?(utf-?8|unicode|sql_ascii)'?", "UTF8")),
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     DATE_STYLE("DateStyle", "ISO, MDY", Syntax.supported("(iso|mdy|us)(, *(iso|mdy|us))?", "ISO, MDY")),
     DEFAULT_READ_ONLY("default_transaction_read_only", "off", Syntax::bool),
     IN_HOT_STANDBY("in_hot_standby", "off", null),

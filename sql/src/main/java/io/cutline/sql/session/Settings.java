@@ -2,13 +2,9 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-<<<<<<< HEAD
-import io.cutline.core.data.ObjectVector;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Limit;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.expr.value.Zones;
 import io.cutline.sql.CutReport;
@@ -17,7 +13,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +27,7 @@ import java.util.regex.Pattern;
 final class Settings {
     private static final int MAX_SETTINGS = 1_000;
     private static final int BYTES_PER_ENTRY = 128;
+    private static final int BYTES_PER_SHARED_ENTRY = 32;
     private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([^=\\s]+)=((?:\\\\.|\\S)*+)\\s*+");
 
     /** Kept but never heeded: an application's own settings, and those of PostgreSQL's that change no result. */
@@ -41,15 +37,12 @@ final class Settings {
                     + "|client_min_messages|bytea_output|row_security|plan_cache_mode|synchronous_commit|xmloption"
                     + "|synchronize_seqscans|check_function_bodies|escape_string_warning|geqo.*|effective_cache_size");
 
-<<<<<<< HEAD
     /** The names that PostgreSQL 15 has. To use one is no mistake of the client's. */
     private static final Set<String> OF_POSTGRES =
             Set.of(Resource.text(Settings.class, "postgres-settings.txt").split("\\s+"));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+
     /** What a rollback returns to. */
     record Saved(Map<String, String> session, Map<String, String> local) {}
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     /** Each by key, and each overriding the one before it. */
     private final Map<String, String> startup = new HashMap<>();
@@ -165,16 +158,22 @@ final class Settings {
         reported = null;
     }
 
-    /** What SET has added, with the values that a rollback would bring back. */
+    /** What SET has added. */
     long sizeInBytes() {
+        return sizeBeside(session, Map.of()) + sizeBeside(local, Map.of());
+    }
+
+    /** What it takes to keep these beside the present ones. */
+    long sizeInBytes(Saved saved) {
+        return sizeBeside(saved.session(), session) + sizeBeside(saved.local(), local);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A value that was set again is a second copy.
+    private static long sizeBeside(Map<String, String> values, Map<String, String> counted) {
         long bytes = 0;
-        for (Map<String, String> values : List.of(session, local)) {
-            for (Map.Entry<String, String> entry : values.entrySet()) {
-                bytes += sizeOf(entry.getKey(), entry.getValue());
-            }
-        }
-        for (Map.Entry<String, String> old : beforeTransaction.entrySet()) {
-            bytes += old.getValue().equals(session.get(old.getKey())) ? 0 : sizeOf(old.getKey(), old.getValue());
+        for (Map.Entry<String, String> entry : values.entrySet()) {
+            boolean shared = entry.getValue() == counted.get(entry.getKey());
+            bytes += shared ? BYTES_PER_SHARED_ENTRY : sizeOf(entry.getKey(), entry.getValue());
         }
         return bytes;
     }
@@ -198,18 +197,6 @@ final class Settings {
         local.put(Setting.TRANSACTION_ISOLATION.key, get(Setting.DEFAULT_ISOLATION));
     }
 
-<<<<<<< HEAD
-    void end(boolean committed) {
-        session = committed ? session : new HashMap<>(beforeTransaction);
-        beforeTransaction = Map.of();
-        // Every statement of the protocol comes here, and nearly all have set only their isolation, which is not
-        // reported.
-        local.remove(Setting.TRANSACTION_ISOLATION.key);
-        reported = committed && local.isEmpty() ? reported : null;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    void end(boolean committed) {
-        session = committed ? session : new HashMap<>(beforeTransaction);
-=======
     int processId() {
         return processId;
     }
@@ -227,7 +214,10 @@ final class Settings {
     }
 
     void end() {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        // Every statement of the protocol comes here, and nearly all have set only their isolation, which is not
+        // reported.
+        local.remove(Setting.TRANSACTION_ISOLATION.key);
+        reported = local.isEmpty() ? reported : null;
         local.clear();
     }
 

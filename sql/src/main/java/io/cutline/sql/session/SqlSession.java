@@ -7,6 +7,7 @@ import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.settings.NodeSetting;
@@ -43,12 +44,15 @@ final class SqlSession implements Session {
     private final SessionMemory memory;
     private final Map<String, Prepared> named = new HashMap<>();
 
+    /** Whether the statement in hand is one of several in a text. PostgreSQL takes those for a transaction block. */
+    private boolean amongSeveral;
+
     SqlSession(SqlService.Host host, Settings settings, Accounts accounts) {
         this.accounts = accounts;
         this.host = host;
         this.compiler = host.compiler();
         this.settings = settings;
-        this.transaction = new Transaction(host, settings);
+        this.transaction = new Transaction(host, settings, this::chargeSettings);
         this.queries = new Queries(host, settings, transaction);
         this.memory = new SessionMemory(host.engine(), NodeSetting.SESSION_MEMORY.value(), queries::heldBytes);
     }
@@ -76,7 +80,12 @@ final class SqlSession implements Session {
             @Override
             public Result next() {
                 List<Token> tokens = each.next();
-                return guarded(() -> run(tokens));
+                amongSeveral = statements.size() > 1;
+                try {
+                    return guarded(() -> run(tokens));
+                } finally {
+                    amongSeveral = false;
+                }
             }
         };
     }
@@ -130,10 +139,16 @@ final class SqlSession implements Session {
         transaction.requireNotFailed();
         long beganNanos = host.scheduler().nanoTime();
         try (CancellationToken watch = queries.watch()) {
-<<<<<<< HEAD
-            PreparedQuery query = watch.compute(() -> plan(tokens, declared, described, watch));
-            query.wasPrepared(beganNanos, host.scheduler().nanoTime());
-            return query;
+            try {
+                PreparedQuery query = watch.compute(() -> plan(tokens, declared, described, watch));
+                query.wasPrepared(beganNanos, host.scheduler().nanoTime());
+                return query;
+            } catch (RuntimeException e) {
+                // It will never run, so this is where it goes on record.
+                list(tokens, watch);
+                failed(tokens, watch, e);
+                throw e;
+            }
         }
     }
 
@@ -170,18 +185,6 @@ final class SqlSession implements Session {
                 statements.subList(0, statements.size() - 1).forEach(Parser::parse);
                 return Parser.parse(statements.getLast());
             });
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            return new PreparedQuery(compiler, tokens, declared, timeZone(), true, watch);
-=======
-            try {
-                return new PreparedQuery(compiler, tokens, declared, timeZone(), true, watch);
-            } catch (RuntimeException e) {
-                // It will never run, so this is where it goes on record.
-                list(tokens, watch);
-                failed(tokens, watch, e);
-                throw e;
-            }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
@@ -192,8 +195,13 @@ final class SqlSession implements Session {
                     prepareQuery(copy.query(), declared), rows -> new CopyResult(rows, copy.format()), false);
         } else if (statement
                 instanceof Statement.Declare(String name, List<Token> query, boolean held, boolean binary)) {
+            long bytes = query.stream()
+                    .mapToLong(token -> Compiled.BYTES_PER_TOKEN + ObjectVector.widthOf(token.text()))
+                    .sum();
             return new PreparedDelivery(
-                    prepareQuery(query, declared), rows -> new CursorCommand.Declare(name, rows, held, binary), !held);
+                    prepareQuery(query, declared),
+                    rows -> new CursorCommand.Declare(name, rows, held, binary, bytes),
+                    !held);
         }
         List<Type> types = Lists.map(declared, type -> type == Type.UNKNOWN ? Type.TEXT : type);
         return new PreparedCommand((Statement.Command) statement, types);
@@ -203,7 +211,7 @@ final class SqlSession implements Session {
     public Result execute(Prepared statement, List<Object> values) {
         if (statement instanceof PreparedDelivery other) {
             return guarded(() -> {
-                if (other.needsTransaction()) {
+                if (other.needsTransaction() && !amongSeveral) {
                     transaction.requireBlock("DECLARE CURSOR");
                 }
                 return other.delivery().apply(execute(other.query(), values));
@@ -220,16 +228,8 @@ final class SqlSession implements Session {
     private Result started(List<Token> tokens, Duration spent, Function<CancellationToken, Result> query) {
         transaction.requireNotFailed();
         memory.requireRoom();
-<<<<<<< HEAD
         CancellationToken watch = queries.watch(spent);
-        host.activity().begin(host.caller(), tokens, watch);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        CancellationToken watch = queries.watch();
-        host.activity().begin(host.caller(), tokens, watch);
-=======
-        CancellationToken watch = queries.watch();
         list(tokens, watch);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         try {
             watch.awaitAdmission(host.engine()
                     .admission()
@@ -256,25 +256,23 @@ final class SqlSession implements Session {
     }
 
     private Result command(PreparedCommand prepared) {
-<<<<<<< HEAD
         Result result = obey(prepared);
         releaseOldSettings();
         return result;
     }
 
+    private void chargeSettings(long bytes) {
+        memory.setSettings(bytes);
+    }
+
     private void releaseOldSettings() {
-        memory.shrinkSettingsTo(settings.sizeInBytes());
+        memory.shrinkSettingsTo(transaction.settingBytes());
     }
 
     private Result obey(PreparedCommand prepared) {
-        if (!(prepared.command() instanceof Statement.End) && !prepared.isEmpty()) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (!(prepared.command() instanceof Statement.End) && !prepared.isEmpty()) {
-=======
         boolean recovers =
                 prepared.command() instanceof Statement.End || prepared.command() instanceof Statement.RollbackTo;
         if (!recovers && !prepared.isEmpty()) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             transaction.requireNotFailed();
         }
         return switch (prepared.command()) {
@@ -323,8 +321,11 @@ final class SqlSession implements Session {
     private Result changeAccess(Statement.Access statement) {
         Caller caller = host.caller();
         caller.require(Right.ADMIN, Rights.EVERY_INDEX);
-        if (status() != Status.IDLE) {
-            throw ErrorCode.ACTIVE_TRANSACTION.error(statement.tag(), " cannot run inside a transaction block");
+        if (status() != Status.IDLE || amongSeveral) {
+            throw ErrorCode.ACTIVE_TRANSACTION.error(
+                    statement.tag(),
+                    " cannot run inside a transaction block",
+                    amongSeveral ? ": send it by itself" : "");
         }
         String sqlState = "00000";
         try {
@@ -339,12 +340,7 @@ final class SqlSession implements Session {
     }
 
     private Result assign(String tag, List<Statement.Assign> assignments) {
-        for (Statement.Assign assign : assignments) {
-            if (assign.value() != null) {
-                memory.setSettings(settings.sizeInBytes() + Settings.sizeOf(assign.name(), assign.value()));
-            }
-            transaction.assign(assign);
-        }
+        assignments.forEach(transaction::assign);
         return TextResult.done(tag);
     }
 

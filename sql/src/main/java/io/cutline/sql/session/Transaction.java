@@ -9,6 +9,7 @@ import io.cutline.sql.parse.Statement;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongConsumer;
 
 /** A session's transaction, and the cuts that it reads at. Outside one, each statement is a transaction of its own. */
 final class Transaction {
@@ -22,18 +23,21 @@ final class Transaction {
 
     private final SqlService.Host host;
     private final Settings settings;
+    private final LongConsumer chargeSettings;
     private State state = State.NONE;
     private Instant began;
     private boolean hasQueried;
     private HeldCut held;
 
-    /** Null outside BEGIN. */
+    /** Null outside a transaction. */
     private Savepoints savepoints;
 
     private long newestCut;
     private long number;
 
-    Transaction(SqlService.Host host, Settings settings) {
+    /** @param chargeSettings is told what the settings are about to take in all, and throws if they may not */
+    Transaction(SqlService.Host host, Settings settings, LongConsumer chargeSettings) {
+        this.chargeSettings = chargeSettings;
         this.host = host;
         this.settings = settings;
     }
@@ -79,23 +83,13 @@ final class Transaction {
 
     /** Returns whether it committed, which a failed one cannot. */
     boolean end(boolean commit) {
-<<<<<<< HEAD
         boolean committed = commit && state != State.FAILED;
         if (state != State.NONE) {
-            settings.end(committed);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        boolean committed = commit && status != Session.Status.FAILED;
-        if (status != Session.Status.IDLE) {
-            settings.end(committed);
-=======
-        boolean committed = commit && status != Session.Status.FAILED;
-        if (status != Session.Status.IDLE) {
             if (!committed) {
                 savepoints.rollBackAll();
             }
             savepoints = null;
             settings.end();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         state = State.NONE;
         number++;
@@ -104,19 +98,10 @@ final class Transaction {
     }
 
     void fail() {
-<<<<<<< HEAD
         if (state == State.IMPLICIT) {
             end(false);
         } else if (state == State.EXPLICIT) {
             state = State.FAILED;
-            dropCut();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (status == Session.Status.IN_TRANSACTION) {
-            status = Session.Status.FAILED;
-            dropCut();
-=======
-        if (status == Session.Status.IN_TRANSACTION) {
-            status = Session.Status.FAILED;
             savepoints.fail();
             // After a rollback to a savepoint, it must go on reading at the same cut.
             if (savepoints.isEmpty()) {
@@ -125,13 +110,29 @@ final class Transaction {
         }
     }
 
+    /** Whether it outlasts the statement, as an implicit one may. */
+    boolean isOpen() {
+        return state != State.NONE;
+    }
+
     Session.Subtransaction innermost() {
         return savepoints == null ? () -> false : savepoints.innermost();
+    }
+
+    /** What the settings take, with the values that a rollback would bring back. */
+    long settingBytes() {
+        return settings.sizeInBytes() + (savepoints == null ? 0 : savepoints.sizeInBytes());
     }
 
     void savepoint(String name) {
         requireBlock("SAVEPOINT");
         savepoints.add(name);
+        try {
+            chargeSettings.accept(settingBytes());
+        } catch (RuntimeException e) {
+            savepoints.release(name);
+            throw e;
+        }
     }
 
     void release(String name) {
@@ -142,13 +143,12 @@ final class Transaction {
     void rollBackTo(String name) {
         requireBlock("ROLLBACK TO SAVEPOINT");
         savepoints.rollBackTo(name);
-        status = Session.Status.IN_TRANSACTION;
+        state = State.EXPLICIT;
     }
 
     void requireBlock(String statement) {
-        if (status == Session.Status.IDLE) {
+        if (status() == Session.Status.IDLE) {
             throw ErrorCode.NO_TRANSACTION.error(statement, " can only be used in transaction blocks");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
@@ -164,6 +164,9 @@ final class Transaction {
         boolean ofTransaction = assign.name().toLowerCase(Locale.ROOT).startsWith("transaction_");
         if (state == State.NONE && (assign.local() || ofTransaction)) {
             return;
+        }
+        if (assign.value() != null) {
+            chargeSettings.accept(settingBytes() + Settings.sizeOf(assign.name(), assign.value()));
         }
         String isolation = settings.get(Setting.TRANSACTION_ISOLATION);
         settings.set(assign.name(), assign.value(), assign.local() || ofTransaction);

@@ -1,7 +1,7 @@
 package io.cutline.core.expr.eval;
 
-import io.cutline.core.cpu.Effort;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;

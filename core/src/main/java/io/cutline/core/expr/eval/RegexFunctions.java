@@ -48,7 +48,10 @@ final class RegexFunctions {
 
     private static Matches matches(Args a, long start, String flags, boolean mayBeGlobal) {
         String key = flags.length() + ":" + flags + a.text(1);
-        return a.prepared(key, RegexSearch.class, _ -> RegexSearch.compile(a.text(1), flags, mayBeGlobal, a::coverPrepared))
+        return a.prepared(
+                        key,
+                        RegexSearch.class,
+                        _ -> RegexSearch.compile(a.text(1), flags, mayBeGlobal, a::coverPrepared))
                 .in(a.text(0), start, a);
     }
 

@@ -1,11 +1,11 @@
 package io.cutline.core.expr.eval;
 
-import io.cutline.core.expr.value.Regex;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Numerics;
+import io.cutline.core.expr.value.Regex;
 import io.cutline.core.expr.value.RegexSearch;
 import io.cutline.core.expr.value.ValueBudget;
 import io.cutline.core.expr.value.Values;

@@ -1,12 +1,12 @@
 package io.cutline.core.expr.value;
 
-import io.cutline.core.cpu.Effort;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.SqlArray;
 import java.io.IOException;
 

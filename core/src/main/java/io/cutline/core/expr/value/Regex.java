@@ -145,7 +145,8 @@ public final class Regex {
             throw unsupported(pattern);
         }
         try {
-            return Pattern.compile(respelled(pattern), flags | Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
+            return Pattern.compile(
+                    respelled(pattern), flags | Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
         } catch (PatternSyntaxException _) {
             throw unsupported(pattern);
         }

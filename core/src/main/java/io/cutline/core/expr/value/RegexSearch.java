@@ -1,8 +1,8 @@
 package io.cutline.core.expr.value;
 
-import io.cutline.core.cpu.Effort;
 import com.google.re2j.Matcher;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.SqlArray;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
