@@ -50,11 +50,13 @@ final class Domain {
     private final IdentityHashMap<Node, List<Run>> runs = new IdentityHashMap<>();
     private int parts;
 
+    /** The recursive queries that run over this very domain. The rounds of any other hold values from outside a part. */
+    private final BitSet recursions = new BitSet();
+
     Domain(Workspace workspace, Node outer, List<Ref> outerColumns) {
         this.workspace = workspace;
         this.outerColumns = outerColumns;
         this.outerVariables = Terms.variables(outerColumns);
-<<<<<<< HEAD
         this.identity = Terms.identity(outerColumns);
         this.source = outer;
         this.valueInSource = identity;
@@ -71,20 +73,6 @@ final class Domain {
         this.valueInSource = rows.tag();
         this.whole = whole;
         whole.parts++;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        this.identity = new ArrayList<>(outerColumns);
-        // 0 equals -0, 1.0 equals 1.00 and a month equals 30 days, yet a subquery may give each a different answer.
-        Lists.filter(
-                        outerColumns,
-                        column ->
-                                Set.of(Type.DOUBLE, Type.NUMERIC, Type.INTERVAL).contains(column.type()))
-                .forEach(column -> identity.add(Exprs.call(Op.CAST, Type.TEXT, column)));
-=======
-        this.identity = new ArrayList<>(outerColumns);
-        // 0 equals -0, 1.0 equals 1.00 and a month equals 30 days, yet a subquery may give each a different answer.
-        Lists.filter(outerColumns, column -> column.type().hasSpellings())
-                .forEach(column -> identity.add(Exprs.call(Op.CAST, Type.TEXT, column)));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     Keyed run(Node subquery) {
@@ -233,7 +221,8 @@ final class Domain {
             case Node.Recursive recursive -> tagRecursive(recursive);
             case Node.WorkTable rows -> {
                 List<Ref> tag = workspace.fresh(identity);
-                yield new Tagged(new Node.WorkTable(rows.id(), Lists.concat(rows.columns(), tag)), tag);
+                Tagged round = new Tagged(new Node.WorkTable(rows.id(), Lists.concat(rows.columns(), tag)), tag);
+                yield recursions.get(rows.id()) ? round : among(Kind.SEMI, round);
             }
             case Node.Scan _, Node.Values _ -> throw new IllegalStateException("a leaf reads no variable");
         };
@@ -291,41 +280,27 @@ final class Domain {
     }
 
     private Tagged tagUnion(Node.Union union) {
-<<<<<<< HEAD
         List<Node> arms = Lists.map(union.arms(), arm -> arm(arm, tag(arm)));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        List<Node> arms = Lists.map(union.arms(), arm -> {
-            Tagged tagged = tag(arm);
-            return workspace.project(tagged.rows(), Lists.concat(arm.columns(), tagged.tag()));
-        });
-=======
-        List<Node> arms = Lists.map(union.arms(), this::withTagLast);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         List<Ref> tag = workspace.fresh(identity);
         return new Tagged(new Node.Union(Lists.concat(union.columns(), tag), arms), tag);
     }
 
-<<<<<<< HEAD
-    private Node arm(Node node, Tagged tagged) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
     /** Each row carries its tag from round to round, so the rows of the last round count as correlated. */
     private Tagged tagRecursive(Node.Recursive recursive) {
         outerVariables.set(recursive.id());
+        recursions.set(recursive.id());
         List<Ref> tag = workspace.fresh(identity);
         return new Tagged(
                 new Node.Recursive(
                         recursive.id(),
                         Lists.concat(recursive.columns(), tag),
-                        withTagLast(recursive.seed()),
-                        withTagLast(recursive.step()),
+                        arm(recursive.seed(), tag(recursive.seed())),
+                        arm(recursive.step(), tag(recursive.step())),
                         recursive.dropsRepeats()),
                 tag);
     }
 
-    private Node withTagLast(Node node) {
-        Tagged tagged = tag(node);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    private Node arm(Node node, Tagged tagged) {
         return workspace.project(tagged.rows(), Lists.concat(node.columns(), tagged.tag()));
     }
 

@@ -74,13 +74,14 @@ public sealed interface Node {
             case Filter filter -> List.of(filter.condition());
             case Project project -> project.values();
             case Join join -> List.of(join.condition());
-<<<<<<< HEAD
-            case Scan _, Values _, Gate _, Aggregate _, Sort _, Union _ -> List.of();
+            case Expand expand -> expand.calls();
+            case WorkTable rows -> List.of(new Ref(rows.id(), Type.BOOLEAN));
+            case Scan _, Values _, Gate _, Aggregate _, Sort _, Union _, Window _, Recursive _ -> List.of();
         };
     }
 
     /**
-     * Whether this operator gives the very same rows in whatever order its input arrives. A LIMIT may break ties either way,
+     * Whether this operator gives the very same rows in whatever order its input arrives. A LIMIT or a window may break ties either way,
      * a sum of doubles rounds as it goes, and of equal values that are spelt differently any may stand for the rest.
      */
     default boolean isRepeatable() {
@@ -89,7 +90,8 @@ public sealed interface Node {
             case Aggregate aggregate ->
                 aggregate.groupBy().stream().noneMatch(key -> key.type().hasSpellings())
                         && aggregate.calls().stream().allMatch(Node::isRepeatable);
-            case Scan _, Values _, Filter _, Project _, Join _, Gate _, Union _ -> true;
+            case Window _, Recursive _ -> false;
+            case Scan _, Values _, Filter _, Project _, Join _, Gate _, Union _, Expand _, WorkTable _ -> true;
         };
     }
 
@@ -98,15 +100,11 @@ public sealed interface Node {
             // Any value is asked for only where a second row is an error.
             case COUNT, BOOL_AND, BOOL_OR, ANY_VALUE -> true;
             case MIN, MAX -> !call.type().hasSpellings();
-            case SUM, AVG ->
-                call.type() != Type.DOUBLE && !(call.distinct() && call.type().hasSpellings());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            case Scan _, Values _, Aggregate _, Sort _, Union _ -> List.of();
-=======
-            case Expand expand -> expand.calls();
-            case WorkTable rows -> List.of(new Ref(rows.id(), Type.BOOLEAN));
-            case Scan _, Values _, Aggregate _, Sort _, Union _, Window _, Recursive _ -> List.of();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
+                call.type() != Type.DOUBLE
+                        && call.type() != Type.REAL
+                        && !(call.distinct() && call.type().hasSpellings());
+            case ARRAY_AGG, COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 -> false;
         };
     }
 

@@ -59,23 +59,43 @@ public final class Terms {
 
     public static boolean isFragileStep(Expr.Call call) {
         return switch (call.op()) {
-<<<<<<< HEAD
             case DIVIDE, MODULO, DIV -> mayBeZero(call.arg(1));
-            case ONLY_ROW, RAISE, FIT_NUMERIC, SQRT, LN, LOG, POWER, SUBSTR, MAKE_DATE -> true;
-            case CAST, CAST_IN_ZONE ->
-                call.arg(0).type() == Type.TEXT || narrows(call.arg(0).type(), call.type());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            case DIVIDE, MODULO, DIV -> !isConstant(call.arg(1));
-            case ONLY_ROW, SQRT, LN, LOG, POWER, SUBSTR, MAKE_DATE -> true;
-            case CAST, CAST_IN_ZONE -> call.arg(0).type() == Type.TEXT;
-=======
-            case DIVIDE, MODULO, DIV -> !isConstant(call.arg(1));
-            case ONLY_ROW, SQRT, LN, LOG, POWER, SUBSTR, MAKE_DATE, PARSE_TIME, WIDTH_BUCKET, JSON_ARRAY_LENGTH -> true;
-            case CAST, CAST_IN_ZONE -> call.arg(0).type() == Type.TEXT;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
-            case TIMEZONE -> !isConstant(call.arg(0));
-            default -> false;
+            case CAST, CAST_IN_ZONE -> isFragileCast(call.arg(0).type(), call.type());
+            case ONLY_ROW, RAISE, FIT_NUMERIC, SQRT, LN, LOG, POWER, ASIN, ACOS, SUBSTR, CHR, MAKE_DATE -> true;
+            case PARSE_TIME, WIDTH_BUCKET, JSON_ARRAY_LENGTH, PERCENTILE_CONT, PERCENTILE_DISC -> true;
+            // A zone, a unit, a step or a pattern that the rows supply.
+            case TIMEZONE, DATE_TRUNC, EXTRACT, DATE_BIN -> !isConstant(call.arg(0));
+            case GENERATE_SERIES -> varies(call, 2);
+            case REGEX, IREGEX, LIKE_ESCAPE, TO_CHAR, REGEXP_LIKE, REGEXP_COUNT, REGEXP_INSTR -> varies(call, 1);
+            case REGEXP_SUBSTR, REGEXP_REPLACE, REGEXP_MATCH, REGEXP_MATCHES, REGEXP_SPLIT_TO_ARRAY -> varies(call, 1);
+            case ANY -> !isConstant(call.arg(1)) && isRegexSymbol(call.arg(2));
+            case AND, OR, NOT, EQ, NE, LT, LE, GT, GE, NOT_DISTINCT, IS_NULL, IS_NOT_NULL, IN, CASE, FAILS -> false;
+            case COALESCE, NULLIF, GREATEST, LEAST, EXACT_NUMERIC, ADD, SUBTRACT, MULTIPLY, NEGATE, ABS -> false;
+            case SIGN, CEIL, FLOOR, ROUND, TRUNC, CBRT, EXP, PI, DEGREES, RADIANS, SIN, COS, TAN, ATAN, ATAN2 -> false;
+            case BIT_AND, BIT_OR, SHIFT_LEFT, SHIFT_RIGHT, MATCH, LIKE, ILIKE, APPEND, CONCAT, CONCAT_WS -> false;
+            case LENGTH, OCTET_LENGTH, LOWER, UPPER, INITCAP, LEFT, RIGHT, STRPOS, STARTS_WITH, REPLACE -> false;
+            case TRANSLATE, SPLIT_PART, BTRIM, LTRIM, RTRIM, LPAD, RPAD, REPEAT, REVERSE, ASCII, MD5 -> false;
+            case NOW, FIT_TIMESTAMP, TO_TIMESTAMP, AGE, JSON_PART, JSON_TEXT, TO_JSON, JSON_TYPEOF -> false;
+            case ARRAY, SUBSCRIPT, SLICE, CARDINALITY, ARRAY_LENGTH, ARRAY_LOWER, ARRAY_CAT, ARRAY_REMOVE -> false;
+            case ARRAY_POSITION, ARRAY_TO_STRING, STRING_TO_ARRAY, ARRAY_CONTAINS, ARRAY_OVERLAP -> false;
+            case ARRAY_DISTINCT, STRING_AGG, MODE, UNNEST -> false;
         };
+    }
+
+    /** Whether any argument from this one on reads a column. */
+    private static boolean varies(Expr.Call call, int from) {
+        return !call.args().stream().skip(from).allMatch(Terms::isConstant);
+    }
+
+    private static boolean isRegexSymbol(Expr symbol) {
+        return symbol instanceof Expr.Literal(var _, String text) && text.contains("~") && !text.contains("~~");
+    }
+
+    private static boolean isFragileCast(Type from, Type to) {
+        if (from.isArray() && to.isArray()) {
+            return isFragileCast(from.element(), to.element());
+        }
+        return from == Type.TEXT || (from == Type.JSON && to != Type.TEXT) || narrows(from, to);
     }
 
     private static boolean mayBeZero(Expr divisor) {

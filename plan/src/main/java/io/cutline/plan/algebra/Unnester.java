@@ -187,11 +187,6 @@ public final class Unnester {
         }
     }
 
-<<<<<<< HEAD
-    private List<Expr> join(Subquery subquery) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private Expr join(Subquery subquery) {
-=======
     /** Where only truth counts, an IN need not find out whether it is false or NULL, which takes two more subqueries. */
     private Expr unknownAsFalse(Expr condition) {
         if (condition instanceof Expr.Call call && (call.op() == Op.OR || call.op() == Op.AND)) {
@@ -205,8 +200,7 @@ public final class Unnester {
                 : condition;
     }
 
-    private Expr join(Subquery subquery) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    private List<Expr> join(Subquery subquery) {
         return switch (subquery) {
             case Subquery.Scalar scalar -> onlyRow(gated(scalar.rows()));
             case Subquery.Exists(Node rows) -> List.of(exists(open(gated(presence(rows)))));

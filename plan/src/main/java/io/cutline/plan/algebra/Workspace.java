@@ -34,16 +34,12 @@ public final class Workspace {
     private final Set<Node> pinned = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Instants instants = new Instants();
     private int variables;
-<<<<<<< HEAD
+    private int literals;
     private long outerReads;
 
     public Workspace(MemoryAccount memory) {
         this.memory = memory;
     }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    private int literals;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     public Instants instants() {
         return instants;
@@ -56,10 +52,7 @@ public final class Workspace {
             throw ErrorCode.TOO_COMPLEX.error(
                     "the statement's grouping sets have more than ", MAX_VARIABLES, " columns in all");
         }
-    }
-
-    public int literals() {
-        return literals;
+        memory.add(BYTES_PER_VARIABLE * count);
     }
 
     public Ref fresh(Type type) {
