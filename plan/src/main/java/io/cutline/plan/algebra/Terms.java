@@ -88,12 +88,12 @@ public final class Terms {
     }
 
     private static boolean isRegexSymbol(Expr symbol) {
-        return symbol instanceof Expr.Literal(var _, String text) && text.contains("~") && !text.contains("~~");
+        return symbol instanceof Expr.Literal literal && literal.value() instanceof String text && text.contains("~") && !text.contains("~~");
     }
 
     private static boolean isFragileCast(Type from, Type to) {
         if (from.isArray() && to.isArray()) {
-            return isFragileCast(from.element(), to.element());
+            return isFragileCast(from.scalar(), to.scalar());
         }
         return from == Type.TEXT || (from == Type.JSON && to != Type.TEXT) || narrows(from, to);
     }
