@@ -1,24 +1,6 @@
 package io.cutline.core.cpu;
 
-import io.cutline.core.wire.Added;
-
-/**
- * How long a node's light tasks, and its heavy ones, are now waiting for a core. Each is zero if none waits.
- *
- * @param bottleneckNanos as a caller sees it: how much longer than elsewhere a light task waits, sockets and all, on a node
- *     whose shards have no faster replica
- */
-public record QueueDelay(
-        long lightNanos,
-        long heavyNanos,
-        @Added(tag = 0, skippable = true) long bottleneckNanos) {
+/** How long a node's light tasks, and its heavy ones, are now waiting for a core. Each is zero if none waits. */
+public record QueueDelay(long lightNanos, long heavyNanos) {
     public static final QueueDelay NONE = new QueueDelay(0, 0);
-
-    public QueueDelay(long lightNanos, long heavyNanos) {
-        this(lightNanos, heavyNanos, 0);
-    }
-
-    public QueueDelay withBottleneck(long nanos) {
-        return new QueueDelay(lightNanos, heavyNanos, Math.max(bottleneckNanos, nanos));
-    }
 }
