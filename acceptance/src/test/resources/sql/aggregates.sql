@@ -53,7 +53,6 @@ SELECT country, count(DISTINCT (code, part)), count((code, part)), count(DISTINC
 SELECT m.id, count(s.*) FROM makers m LEFT JOIN sales s USING (code) GROUP BY 1
 unsupported SELECT code FROM sales GROUP BY DISTINCT code
 
-<<<<<<< HEAD
 -- A key, or a column of an outer query, is found in a comparison that will be simplified
 SELECT id::bigint FROM sales GROUP BY 1 HAVING id::bigint > -1 AND id::bigint IN (-1, 2, 3)
 SELECT CASE id::numeric WHEN 1 THEN 'one' END FROM sales GROUP BY id::numeric
@@ -85,8 +84,7 @@ unsupported SELECT count(j.*) FROM ((SELECT code FROM sales) s JOIN makers USING
 SELECT count(m.*), count(s.*) FROM makers m FULL JOIN sales s USING (code)
 unsupported SELECT count(j.*) FROM (makers m FULL JOIN sales s USING (code)) j
 unsupported SELECT count(j.*) FROM ((SELECT code FROM sales) s LEFT JOIN makers USING (code)) j
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+
 -- DISTINCT calls with different arguments, and groupings that are used twice
 SELECT country, count(DISTINCT code), count(DISTINCT country), avg(DISTINCT qty) FILTER (WHERE paid), max(price), count(*) FROM sales GROUP BY 1
 SELECT count(DISTINCT code), sum(DISTINCT qty), count(*), min(qty) FROM nothings
@@ -94,4 +92,3 @@ SELECT count(DISTINCT (code, qty)), count(DISTINCT code), array_agg(DISTINCT cou
 WITH t AS (SELECT code, count(*) AS n FROM sales GROUP BY 1) SELECT a.code, b.code FROM t a JOIN t b ON a.n = b.n + 1
 WITH t AS (SELECT code, count(*) AS n FROM sales GROUP BY 1) SELECT code, n * 100 / (SELECT sum(n) FROM t) FROM t WHERE code > 'm'
 SELECT code, country, count(*), count(*) FILTER (WHERE code LIKE 'm%'), bool_or(country NOT IN ('DE', NULL)) FROM sales GROUP BY 1, 2
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)

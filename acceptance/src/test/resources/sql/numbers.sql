@@ -33,16 +33,12 @@ SELECT id FROM makers WHERE rating < 0 OR rating IN (4.5, '-0')
 SELECT id FROM makers WHERE rating < 'NaN'
 SELECT id, qty BETWEEN 1 AND 7, qty NOT BETWEEN part AND 7, qty BETWEEN SYMMETRIC 7 AND 1 FROM sales
 SELECT id FROM sales WHERE qty > ?{double 2.5} AND price < ?{numeric 99.99} AND part IN (?{int 1}, ?{any 2})
-<<<<<<< HEAD
 unsupported SELECT '0x10'::float8
 error SELECT '0xg'::float8
 SELECT 1e23::float8::text, 2e23::float8::text, 8.41e21::float8::text, 1e22::float8::text, 5e-324::float8::text, 1e-323::float8::text, 1.7976931348623157e308::float8::text
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 
 -- Whole batches of doubles, and constant thresholds
 error SELECT price * 1e305 FROM sales WHERE price IS NOT NULL
 error SELECT price * 5e-324::float8 FROM sales WHERE price IS NOT NULL
 SELECT price * 0, 1 - price, price - price, (price * -0.0::float8)::text FROM sales WHERE price IS NOT NULL
 SELECT width_bucket(qty, ARRAY[0, 3, 3, 10]), width_bucket(price, ARRAY[-0.0, 2.5, 'NaN']::float8[]) FROM sales
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)

@@ -30,7 +30,6 @@ SELECT at AT TIME ZONE 'Europe/Berlin' FROM sales
 unsupported SELECT make_interval(days => qty) FROM sales WHERE id = 0
 SELECT id, at::timestamp(0), at::timestamp(2), at::timestamptz(1), '2000-01-01 00:00:00.5'::timestamp(0) FROM sales
 
-<<<<<<< HEAD
 -- A precision, and the forms of input
 SELECT timestamp(1) '2024-01-01 00:00:00.26', timestamp(0) with time zone '2024-01-01 00:00:00.6Z', numeric(3, 1) '1.25', character varying(2) 'abc', pg_catalog.date '2024-01-01'
 SELECT current_timestamp(0) = now()::timestamptz(0), localtimestamp(2) = localtimestamp::timestamp(2)
@@ -55,8 +54,7 @@ error SELECT interval '1 day+2 hours'
 unsupported SELECT interval '1:30@'
 unsupported SELECT interval '1 day,'
 error SELECT interval '+.5'
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+
 -- A shard narrows these to a range of the column
 SELECT id FROM sales WHERE at::date = '2024-01-15' OR at::date <= '1969-12-31'
 SELECT id FROM sales WHERE at::date = '2023-12-31'
@@ -64,4 +62,3 @@ SELECT id FROM sales WHERE at::date >= '2024-02-29' AND at::date <= '2024-03-01'
 SELECT id FROM sales WHERE date_trunc('year', at) = '2024-01-01'
 SELECT id FROM sales WHERE date_trunc('month', at) < '2023-12-01 00:00:01'
 SELECT id FROM sales WHERE date_trunc('week', at) > '2024-02-25'
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)

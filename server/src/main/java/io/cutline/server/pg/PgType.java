@@ -86,7 +86,6 @@ enum PgType {
 
     Declared declared() {
         return switch (this) {
-            case FLOAT4 -> Declared.REAL;
             case OID -> Declared.OID;
             case VARCHAR -> Declared.VARCHAR;
             case BPCHAR -> Declared.CHAR;

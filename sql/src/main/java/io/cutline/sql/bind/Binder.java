@@ -43,32 +43,20 @@ public final class Binder {
     private final Map<String, String> aliases = new LinkedHashMap<>();
     private final List<String> settings = new ArrayList<>();
     private final CatalogBinder catalog;
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private int steps;
-=======
     private final EffectBinder effects;
     private final Query outermost;
     private final BitSet workTablesRead = new BitSet();
 
-    private int steps;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
-<<<<<<< HEAD
     /** The columns that have been named so far, in turn. */
     private final List<Expr> named = new ArrayList<>();
 
     private int steps;
     private boolean otherText;
 
-    private Binder(ClusterState state, BaseTables tables, List<Type> parameters, Zone zone, MemoryAccount memory) {
+    private Binder(Query query, ClusterState state, BaseTables tables, List<Type> parameters, Zone zone, MemoryAccount memory) {
         this.memory = memory;
         this.workspace = new Workspace(memory);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private Binder(ClusterState state, BaseTables tables, List<Type> parameters, Zone zone) {
-=======
-    private Binder(Query query, ClusterState state, BaseTables tables, List<Type> parameters, Zone zone) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.catalog = new CatalogBinder(this, name -> tables.find(name, state));
         this.state = state;
         this.effects = new EffectBinder(query);
@@ -77,7 +65,6 @@ public final class Binder {
         this.parameterCount = parameters.size();
     }
 
-<<<<<<< HEAD
     /**
      * @param parameters a type for each parameter of the query, UNKNOWN for one to infer
      * @param memory is charged, a little at a time, for what binding and planning take
@@ -89,22 +76,9 @@ public final class Binder {
             ClusterState state,
             BaseTables tables,
             MemoryAccount memory) {
-        Binder binder = new Binder(state, tables, parameters, zone, memory);
+        Binder binder = new Binder(query, state, tables, parameters, zone, memory);
         Output output = binder.finish(new QueryBinder(binder).query(query, Scope.OUTERMOST, Reader.CLIENT));
         Node rows = output.rows();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** @param parameters a type for each parameter of the query, UNKNOWN for one to infer */
-    public static Bound bind(Query query, List<Type> parameters, Zone zone, ClusterState state, BaseTables tables) {
-        Binder binder = new Binder(state, tables, parameters, zone);
-        Output output = new QueryBinder(binder).query(query, Scope.OUTERMOST);
-        Node rows = binder.finish(output);
-=======
-    /** @param parameters a type for each parameter of the query, UNKNOWN for one to infer */
-    public static Bound bind(Query query, List<Type> parameters, Zone zone, ClusterState state, BaseTables tables) {
-        Binder binder = new Binder(query, state, tables, parameters, zone);
-        Output output = new QueryBinder(binder).query(query, Scope.OUTERMOST);
-        Node rows = binder.finish(output);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         List<Column> columns = IntStream.range(0, output.names().size())
                 .mapToObj(i ->
                         new Column(output.names().get(i), rows.columns().get(i).type()))
@@ -125,8 +99,7 @@ public final class Binder {
                 Map.copyOf(binder.aliases),
                 binder.typing.usesZone(),
                 binder.catalog.isRead(),
-                binder.effects.effects(),
-                binder.workspace.literals());
+                binder.effects.effects());
     }
 
     Typing typing() {

@@ -17,7 +17,6 @@ import java.util.Map;
  * @param instantColumns the positions of the {@code timestamp} columns that come from one
  * @param indices every index that the query names, as it was when bound
  * @param aliases those that the query names, each with its index
- * @param impliedLiterals how many its plan holds that its text does not spell out
  * @param usesZone whether it holds only in the time zone in which it was bound
  * @param readsCatalog whether it holds rows of the system catalog, which are one caller's and of one moment
  */
@@ -32,5 +31,4 @@ public record Bound(
         Map<String, String> aliases,
         boolean usesZone,
         boolean readsCatalog,
-        List<Effect> effects,
-        int impliedLiterals) {}
+        List<Effect> effects) {}

@@ -1,5 +1,7 @@
 package io.cutline.sql.bind;
 
+import io.cutline.sql.catalog.Definitions;
+import io.cutline.sql.bind.Names.Field;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
@@ -18,12 +20,10 @@ import java.util.stream.Stream;
 
 /** Binds calls: of aggregates, of functions about the server, and of all the others by way of {@link Typing}. */
 final class CallBinder {
-<<<<<<< HEAD
     private static final Set<String> GIVE_A_NAME = Set.of("""
             current_user current_role session_user user current_database current_catalog current_schema pg_get_userbyid
             pg_encoding_to_char""".split("\\s"));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+
     /** Functions that go by one name in the parser and in a result's columns, and by another among the built-in ones. */
     private static final Map<String, String> SYNONYMS = Map.of(
             "position",
@@ -32,42 +32,127 @@ final class CallBinder {
             "unnest",
             "information_schema._pg_expandarray.n",
             "generate_subscripts");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+
+    private static final Set<String> CHOOSE_AN_ARGUMENT = Set.of("coalesce", "greatest", "least");
+
+    /** These give their first argument, as it is in some row. */
+    private static final Set<String> CHOOSE_A_ROW = Set.of("lag", "lead", "first_value", "last_value", "nth_value");
+
+    /** These move values into an array, out of one, or between two. */
+    private static final Set<String> MOVE_ELEMENTS =
+            Set.of("array_agg", "unnest", "array_append", "array_prepend", "array_cat", "array_remove");
+
+    /** These give a plain oid for an oid or an object. */
+    private static final Set<String> KEEP_AN_OID = Set.of("min", "max", "nullif");
+
+    /** The other functions that take an oid, beside the catalog's own and those of arrays. */
+    private static final Set<String> TAKE_AN_OID = Set.of("count", "array_agg", "pg_typeof", "int4", "int8");
+
+    /** The functions that spell out an argument of any type. */
+    private static final Set<String> SPELL_OUT =
+            Set.of("concat", "concat_ws", "text", "format", "quote_literal", "quote_nullable", "array_to_string");
 
     private final Binder binder;
     private final Typing typing;
     private final Scope scope;
+    private final TermBinder operands;
 
-    CallBinder(Binder binder, Scope scope) {
+    CallBinder(Binder binder, Scope scope, TermBinder operands) {
         this.binder = binder;
         this.typing = binder.typing();
         this.scope = scope;
+        this.operands = operands;
     }
 
-<<<<<<< HEAD
-    /** Anything but an aggregate. */
-    Expr call(Term.Call call, List<Expr> args) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    Expr call(Term.Call call, Function<Term, Expr> terms) {
-        if (Typing.isAggregate(call.name())) {
-            return aggregate(call, terms);
+    /** For a function that gives a set, it is the variable that will hold each of its values. */
+    Expr value(Term.Call call) {
+        Expr value = valueOrSet(call);
+        if (!(value instanceof Expr.Call function && function.op().returnsSet())) {
+            return value;
+        } else if (scope.aggregates() == null) {
+            throw ErrorCode.UNSUPPORTED.error("set-returning functions are not allowed in ", scope.clause());
         }
-        List<Expr> args = Lists.map(call.args(), terms);
-=======
-    Expr call(Term.Call call, Function<Term, Expr> terms) {
+        return scope.aggregates().sets().add(operands.withNow(value));
+    }
+
+    Expr valueOrSet(Term.Call call) {
         if (Typing.isAggregate(call.name())) {
-            return aggregate(call, terms);
+            Expr value = aggregate(call, operands::bind);
+            requireOidsTaken(call);
+            return value;
         } else if (call.over() != null || WindowBinder.isWindowFunction(call.name())) {
-            return new WindowBinder(binder, scope, terms).function(call);
+            return new WindowBinder(binder, scope, operands::bind).function(call);
         } else if (call.name().equals("grouping")) {
-            return grouping(Lists.map(call.args(), terms));
+            return grouping(Lists.map(call.args(), operands::bind));
         }
-        Optional<Expr> json = new JsonBinder(typing, scope).bind(call, terms);
-        if (json.isPresent()) {
-            return json.get();
+        return new JsonBinder(binder, typing, scope).bind(call, this::spelled).orElseGet(() -> scalar(call));
+    }
+
+    /** The call must have been bound. */
+    ObjectType objectOf(Term.Call call) {
+        String name = call.name();
+        if (CHOOSE_AN_ARGUMENT.contains(name)) {
+            return operands.objectAmong(call.args());
+        } else if (CHOOSE_A_ROW.contains(name)) {
+            return operands.objectOf(call.args().getFirst());
+        } else if (call.withinGroup()) {
+            return operands.objectOf(call.order().getFirst().term()).inArray();
+        } else if (MOVE_ELEMENTS.contains(name)) {
+            return operands.objectAmong(call.args()).inArray();
+        } else if (KEEP_AN_OID.contains(name)) {
+            return operands.objectAmong(call.args()).isOid() ? ObjectType.OID : ObjectType.NONE;
+        } else if (name.equals("pg_typeof")) {
+            return ObjectType.REGTYPE;
         }
-        List<Expr> args = Lists.map(call.args(), terms);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        return name.startsWith("to_") ? ObjectType.named(name.substring("to_".length())) : ObjectType.NONE;
+    }
+
+    private Expr scalar(Term.Call call) {
+        List<Expr> args = arguments(call.name(), call.args());
+        Expr value = scalar(call, args);
+        if (args.stream().noneMatch(arg -> arg.type().isArray())) {
+            requireOidsTaken(call);
+        }
+        if (call.name().equals("int4") && operands.objectOf(call.args().getFirst()).isOid()) {
+            return operands.cast(new Term.Cast(call.args().getFirst(), "int4", List.of(), call.at()));
+        }
+        return call.name().equals("pg_typeof")
+                ? typeOf(args.getFirst(), operands.typeName(call.args().getFirst(), args.getFirst()))
+                : value;
+    }
+
+    private List<Expr> arguments(String function, List<Term> args) {
+        if (function.equals("nullif") && args.size() == 2) {
+            Field value = operands.field(args.getFirst());
+            return operands.comparable(value.with(new Conversions(binder).kept(value)), operands.field(args.getLast()));
+        } else if (CHOOSE_AN_ARGUMENT.contains(function)) {
+            return operands.alike(args);
+        } else if (SPELL_OUT.contains(function)) {
+            // What is concatenated keeps its padding, and a separator does not.
+            int cast = function.equals("concat") ? 0 : Math.min(1, args.size());
+            return Lists.concat(
+                    Lists.map(args.subList(0, cast), operands::named),
+                    Lists.map(args.subList(cast, args.size()), this::spelled));
+        }
+        return Lists.map(args, arg -> switch (function) {
+            case "pg_typeof" -> operands.expr(arg);
+            case "octet_length" -> operands.field(arg).value();
+            default -> operands.converted(arg);
+        });
+    }
+
+    private Expr spelled(Term term) {
+        return operands.named(term, operands.field(term).value());
+    }
+
+    private void requireOidsTaken(Term.Call call) {
+        if (Stream.of(CHOOSE_AN_ARGUMENT, SPELL_OUT, KEEP_AN_OID, TAKE_AN_OID).noneMatch(names -> names.contains(call.name()))
+                && Definitions.function(call.name(), call.args().size()).isEmpty()) {
+            operands.requireNoOid("function " + call.name(), call.args());
+        }
+    }
+
+    private Expr scalar(Term.Call call, List<Expr> args) {
         Expr value = aboutServer(call.name(), args)
                 .or(() -> binder.effects().bind(call, args, typing))
                 .or(() -> binder.catalog().function(call.name(), args, call.at()))
@@ -107,21 +192,14 @@ final class CallBinder {
                 });
     }
 
-<<<<<<< HEAD
     /** The result still reads the value's columns, since they decide which query an aggregate around it belongs to. */
-    Expr typeOf(Expr value, String type) {
+    private Expr typeOf(Expr value, String type) {
         Expr oid = binder.catalog()
                 .function("known_type", List.of(new Expr.Literal(Type.TEXT, type)), 0)
                 .orElseThrow();
         return Terms.isConstant(value) ? oid : typing.caseWhen(List.of(typing.isNull(value)), List.of(oid), oid);
     }
 
-    /** An aggregate belongs to the innermost query whose columns it names, which need not be the one that it is written in. */
-    Expr aggregate(Term.Call call, Function<Term, Expr> terms) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** An aggregate belongs to the innermost query whose columns it reads, which need not be the one that it is written in. */
-    private Expr aggregate(Term.Call call, Function<Term, Expr> terms) {
-=======
     private Expr grouping(List<Expr> keys) {
         if (scope.aggregates() == null) {
             throw ErrorCode.GROUPING_ERROR.error("grouping operations are not allowed in ", scope.clause());
@@ -130,7 +208,6 @@ final class CallBinder {
     }
 
     private Expr aggregate(Term.Call call, Function<Term, Expr> terms) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         boolean star = call.args().size() == 1
                 && call.args().getFirst() instanceof Term.Star all
                 && all.table().isEmpty();
@@ -139,25 +216,18 @@ final class CallBinder {
         } else if (star && call.distinct()) {
             throw ErrorCode.SYNTAX_ERROR.error("DISTINCT needs a column, not *");
         }
-<<<<<<< HEAD
         int namedBefore = binder.namedSoFar();
-        Typing.Aggregate function = star ? typing.aggregate(call.name(), List.of()) : function(call, terms);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        Typing.Aggregate function = star ? typing.aggregate(call.name(), List.of()) : function(call, terms);
-=======
-
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Expr filter = call.filter() == null ? null : typing.condition(terms.apply(call.filter()), "FILTER");
         Function<Typing.Aggregate, Expr> result = function -> call.over() == null
-                ? measure(function, call.distinct(), filter)
+                ? measure(function, call.distinct(), filter, namedBefore)
                 : new WindowBinder(binder, scope, terms).aggregate(call, function, filter);
         return new OrderedAggregates(typing, terms, result)
                 .bind(call)
                 .orElseGet(() -> result.apply(star ? typing.aggregate(call.name(), List.of()) : function(call, terms)));
     }
 
-    /** An aggregate belongs to the innermost query whose columns it reads, which need not be the one that it is written in. */
-    private Expr measure(Typing.Aggregate function, boolean distinct, Expr filter) {
+    /** An aggregate belongs to the innermost query whose columns it names, which need not be the one that it is written in. */
+    private Expr measure(Typing.Aggregate function, boolean distinct, Expr filter, int namedBefore) {
         List<Expr> inputs = Lists.concat(function.args(), filter == null ? List.of() : List.of(filter));
         // What a WITH query reads does not count, unless that query is written in the aggregate.
         BitSet named = Terms.variables(binder.namedSince(namedBefore));

@@ -1,5 +1,6 @@
 package io.cutline.sql.bind;
 
+import io.cutline.plan.algebra.Terms;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
@@ -34,25 +35,12 @@ import java.util.stream.Stream;
 /** Binds one statement's uses of the system catalog: its tables, its functions, and casts such as {@code regclass}. */
 final class CatalogBinder {
     static final Set<String> VIEW_SCHEMAS = Set.of("pg_catalog", "information_schema");
-<<<<<<< HEAD
-
-    /** The columns of {@code pg_catalog} that are oids. */
-    private static final Set<String> OID_COLUMNS = Set.of("""
-            adrelid attcollation attrelid atttypid classoid conrelid datdba enumtypid inhparent inhrelid nspowner objoid oid
-            pnnspid pnpubid polrelid prpubid prrelid relam relnamespace reloftype relowner reltablespace reltoastrelid
-            stxnamespace stxrelid typarray typbasetype typcollation typelem typnamespace typowner typrelid""".split("\\s"));
-
-    private record Use(String function, List<Expr> args) {}
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
-=======
-    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace", "regrole");
-
     /** How the catalog's own functions fail. */
     private static final Map<String, Function<Object, CutlineException>> FAILURES = Map.of(
             "cutline_private.unsupported", feature -> ErrorCode.UNSUPPORTED.error(feature, " is not supported"),
             "cutline_private.invalid", reason -> ErrorCode.BAD_REQUEST.error(reason));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+
+    private record Use(String function, List<Expr> args) {}
 
     private final Binder binder;
     private final Function<String, Optional<BaseTables.Table>> source;
@@ -88,19 +76,8 @@ final class CatalogBinder {
         }
         Optional<Output> found = schema.equals("cutline")
                 ? baseTables.computeIfAbsent(name, _ -> source.apply(name).map(this::values))
-<<<<<<< HEAD
-                : Definitions.view(schema, name)
-                        .map(view -> within(table.at(), () -> new QueryBinder(binder).query(view, Scope.OUTERMOST)))
-                        .map(CatalogBinder::withOids);
-        if (found.isEmpty() && parts.size() > 1 && VIEW_SCHEMAS.contains(schema)) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                : Definitions.view(schema, name)
-                        .map(view -> within(table.at(), () -> new QueryBinder(binder).query(view, Scope.OUTERMOST)));
-        if (found.isEmpty() && parts.size() > 1 && VIEW_SCHEMAS.contains(schema)) {
-=======
                 : within(table.at(), () -> relation(schema, name));
         if (found.isEmpty() && VIEW_SCHEMAS.contains(schema) && (parts.size() > 1 || name.startsWith("pg_"))) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             throw SqlException.unsupported("the system catalog " + schema + "." + name, table.at());
         }
         read |= found.isPresent();
@@ -110,13 +87,6 @@ final class CatalogBinder {
         return found;
     }
 
-<<<<<<< HEAD
-    private static Output withOids(Output view) {
-        List<ObjectType> objects =
-                Lists.map(view.names(), name -> OID_COLUMNS.contains(name) ? ObjectType.OID : ObjectType.NONE);
-        return new Output(view.rows(), view.names(), view.values(), objects);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
     private Optional<Output> relation(String schema, String name) {
         Optional<Output> view =
                 Definitions.view(schema, name).map(query -> new QueryBinder(binder).query(query, Scope.OUTERMOST));
@@ -145,15 +115,16 @@ final class CatalogBinder {
                         .coerce(
                                 Objects.requireNonNullElseGet(given.remove(column.name()), () -> absent(column)),
                                 column.type()));
+        values.addAll(given.values());
         return new Output(
                 view.rows(),
                 Lists.concat(Lists.map(relation.attributes(), Relation.Attribute::name), List.copyOf(given.keySet())),
-                Lists.concat(values, List.copyOf(given.values())));
+                values,
+ Lists.map(values, value -> value.type() == Type.OID ? ObjectType.OID : ObjectType.NONE));
     }
 
     private static Expr absent(Relation.Attribute column) {
         return column.notNull() ? Typing.string(column.type() == Type.TEXT ? "" : "0") : Typing.nullLiteral();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private Output values(BaseTables.Table table) {
@@ -173,16 +144,10 @@ final class CatalogBinder {
     }
 
     Optional<Expr> function(String name, List<Expr> args, int at) {
-<<<<<<< HEAD
-        if (name.equals("not_supported") && args.size() == 1 && args.getFirst() instanceof Expr.Literal what) {
-            return Optional.of(refusal(what.value() + " is not supported", Type.UNKNOWN));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
         if (name.equals("format") && !args.isEmpty()) {
             return Optional.of(new FormatBinder(binder, at).bind(args));
         } else if (FAILURES.containsKey(name) && args.size() == 1 && args.getFirst() instanceof Expr.Literal reason) {
             return Optional.of(Exprs.raising(FAILURES.get(name).apply(reason.value()), Type.UNKNOWN));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         return Definitions.function(name, args.size()).map(macro -> {
             Use use = new Use(name, args);
@@ -200,16 +165,6 @@ final class CatalogBinder {
         });
     }
 
-<<<<<<< HEAD
-    /** If the value is a call that has become a subquery, the same call with its arguments changed. */
-    Optional<Expr> withArguments(Expr value, UnaryOperator<Expr> change) {
-        return Optional.ofNullable(calls.get(value))
-                .flatMap(use -> function(use.function(), Lists.map(use.args(), change), 0));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** Whether values of this type are oids that are read and written as names. */
-    static boolean namesObjects(String type) {
-        return OBJECT_TYPES.contains(type);
-=======
     /** The rows of a function that takes no arguments. */
     Optional<Output> tableFunction(String name) {
         return relation("cutline_functions", name);
@@ -232,10 +187,10 @@ final class CatalogBinder {
                 .toList();
     }
 
-    /** Whether values of this type are oids that are read and written as names. */
-    static boolean namesObjects(String type) {
-        return OBJECT_TYPES.contains(type);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    /** If the value is a call that has become a subquery, the same call with its arguments changed. */
+    Optional<Expr> withArguments(Expr value, UnaryOperator<Expr> change) {
+        return Optional.ofNullable(calls.get(value))
+                .flatMap(use -> function(use.function(), Lists.map(use.args(), change), 0));
     }
 
     /** A value that must have one type with others. Beside objects, a bare literal is the name of one. */
@@ -267,7 +222,7 @@ final class CatalogBinder {
                 && literal.value() instanceof Long n
                 && n >= 0
                 && n <= Integer.MAX_VALUE;
-        return fits ? number : binder.typing().cast(number, "oid", List.of());
+        return fits || number.type() == Type.OID ? number : binder.typing().cast(number, "oid", List.of());
     }
 
     /** A cast to or from an oid or an object, but for one from an object to text. */
@@ -301,18 +256,7 @@ final class CatalogBinder {
     private Expr oidOf(ObjectType object, Expr operand, int at) {
         Typing typing = binder.typing();
         if (operand.type().isInteger()) {
-<<<<<<< HEAD
-            return unsigned(operand);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            return operand;
-=======
-            return typing.coerce(operand, Type.OID);
-        }
-        if (operand instanceof Expr.Literal literal
-                && literal.value() instanceof String digits
-                && digits.matches("[0-9]+")) {
-            return typing.coerce(operand, Type.OID);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            return typing.coerce(unsigned(operand), Type.OID);
         }
         Expr name = typing.resolved(operand);
         ErrorCode missing = switch (object) {
@@ -322,16 +266,8 @@ final class CatalogBinder {
         };
         Expr unknown = Exprs.call(
                 Op.RAISE,
-<<<<<<< HEAD
-                Type.INTEGER,
-                Exprs.errorCode(missing),
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                Type.INTEGER,
-                Exprs.errorCode(ErrorCode.INDEX_NOT_FOUND),
-=======
                 Type.OID,
-                Exprs.errorCode(ErrorCode.INDEX_NOT_FOUND),
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                Exprs.errorCode(missing),
                 typing.function(
                         "concat",
                         List.of(Typing.string(object.sqlName() + " \""), name, Typing.string("\" does not exist"))));
@@ -360,6 +296,11 @@ final class CatalogBinder {
 
     /** A value as text or a client has it: an object's name, and anything else as it is. */
     Expr shown(ObjectType object, Expr value, int at) {
+        if (object.isObject() && value.type().isArray()) {
+            return Terms.onlyIf(
+                    Exprs.not(Terms.isNull(value)),
+                    refusal("showing a " + object.sqlName() + "[] is not supported", Type.TEXT_ARRAY));
+        }
         return object.isObject()
                 ? function(object.sqlName() + "out", List.of(value), at).orElseThrow()
                 : value;

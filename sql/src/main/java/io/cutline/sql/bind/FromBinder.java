@@ -118,11 +118,10 @@ final class FromBinder {
             return new Source(rows.rows(), Names.table(name, rows.names().fields()));
         }
         TermBinder terms = new TermBinder(binder, lateral.nest(Names.NONE, "functions in FROM"));
-        List<Expr> calls = written.name().equals("unnest") && written.args().size() > 1
-                ? Lists.map(
-                        written.args(),
-                        array -> terms.tableFunction(new Term.Call("unnest", List.of(array), written.at())))
-                : List.of(terms.tableFunction(written));
+        List<Term.Call> each = written.name().equals("unnest") && written.args().size() > 1
+                ? Lists.map(written.args(), array -> new Term.Call("unnest", List.of(array), written.at()))
+                : List.of(written);
+        List<Expr> calls = Lists.map(each, terms::tableFunction);
         Node rows;
         if (calls.getFirst() instanceof Expr.Call call && call.op().returnsSet()) {
             rows = SetCalls.expand(workspace, Node.oneRow(), calls, workspace.fresh(calls));
@@ -134,11 +133,12 @@ final class FromBinder {
         List<Ref> results = rows.columns()
                 .subList(
                         rows.columns().size() - calls.size() - 1, rows.columns().size());
-        List<Field> fields = Lists.map(
-                results.subList(0, calls.size()),
-                result -> new Field(calls.size() > 1 ? "unnest" : name, result, false));
+        List<Field> fields = new ArrayList<>();
+        for (int i = 0; i < each.size(); i++) {
+            fields.add(new Field(each.size() > 1 ? "unnest" : name, results.get(i), terms.objectOf(each.get(i))));
+        }
         if (function.ordinality()) {
-            fields.add(new Field("ordinality", results.getLast(), false));
+            fields.add(new Field("ordinality", results.getLast(), ObjectType.NONE));
         }
         return new Source(rows, Names.table(name, fields));
     }

@@ -17,11 +17,7 @@ import io.cutline.plan.algebra.Terms;
 import io.cutline.plan.algebra.Workspace;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.parse.SqlException;
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.sql.parse.Term;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -50,24 +46,16 @@ final class Grouping {
     private final Map<Measure, Ref> measures = new LinkedHashMap<>();
     private final Map<Expr, Ref> keys = new LinkedHashMap<>();
 
-<<<<<<< HEAD
-    Grouping(Binder binder, Names names) {
-        this.workspace = binder.workspace();
-        this.catalog = binder.catalog();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    Grouping(Workspace workspace, Names names) {
-        this.workspace = workspace;
-=======
     private final Map<List<Expr>, Ref> masks = new LinkedHashMap<>();
     private final Windows windows;
     private final SetCalls sets;
     private List<Set<Expr>> groupingSets = List.of(Set.of());
 
-    Grouping(Workspace workspace, Names names) {
+    Grouping(Binder binder, Names names) {
+        this.workspace = binder.workspace();
+        this.catalog = binder.catalog();
         this.windows = new Windows(workspace);
         this.sets = new SetCalls(workspace);
-        this.workspace = workspace;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.names = names;
         this.rowVariables = names.variables();
     }
@@ -145,14 +133,8 @@ final class Grouping {
 
     /** Fails if the value reads a column that varies within a group. */
     Expr overGroups(Expr value, int at) {
-<<<<<<< HEAD
-        Expr grouped = replaceKeys(value, new HashMap<>());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        Expr grouped = replaceKeys(value);
-=======
         // Even a constant is NULL in a set that lacks it.
-        Expr grouped = groupingSets.size() > 1 && keys.containsKey(value) ? keys.get(value) : replaceKeys(value);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        Expr grouped = groupingSets.size() > 1 && keys.containsKey(value) ? keys.get(value) : replaceKeys(value, new HashMap<>());
         BitSet read = workspace.reads(List.of(grouped));
         names.tables().forEach((table, fields) -> {
             for (Field field : fields) {
@@ -181,7 +163,7 @@ final class Grouping {
                         measure.function().type(),
                         Lists.map(
                                 measure.function().args(),
-                                arg -> inputs.add(admitted(arg, measure.filter()))
+                                arg -> inputs.add(admitted(workspace, arg, measure.filter()))
                                         .index()),
                         measure.distinct(),
                         measure.filter() == null
@@ -196,20 +178,8 @@ final class Grouping {
     }
 
     /** {@code sum(a / b) FILTER (WHERE b <> 0)} must not divide by zero. */
-<<<<<<< HEAD
-    private Expr admitted(Expr arg, Expr filter) {
+    static Expr admitted(Workspace workspace, Expr arg, Expr filter) {
         return filter == null || !(Exprs.canFail(arg) || workspace.hasSubquery(arg)) ? arg : Terms.onlyIf(filter, arg);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private static Expr admitted(Expr arg, Expr filter) {
-        return filter == null || !Exprs.canFail(arg)
-                ? arg
-                : Exprs.call(Op.CASE, arg.type(), filter, arg, new Expr.Literal(arg.type(), null));
-=======
-    static Expr admitted(Expr arg, Expr filter) {
-        return filter == null || !Exprs.canFail(arg)
-                ? arg
-                : Exprs.call(Op.CASE, arg.type(), filter, arg, new Expr.Literal(arg.type(), null));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /**

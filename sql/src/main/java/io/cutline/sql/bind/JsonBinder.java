@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.function.Function;
 
 /** Binds the functions that make JSON. An object is a concatenation of its members' texts. */
-record JsonBinder(Typing typing, Scope scope) {
+record JsonBinder(Binder binder, Typing typing, Scope scope) {
     /** Empty for any other function. */
     Optional<Expr> bind(Term.Call call, Function<Term, Expr> terms) {
         if (call.distinct() || call.filter() != null || !call.order().isEmpty()) {
@@ -57,7 +57,7 @@ record JsonBinder(Typing typing, Scope scope) {
                 throw ErrorCode.UNSUPPORTED.error(
                         "json_build_object with anything but string literals for its keys is not supported");
             }
-            members.add(new Names.Field(name, args.get(i + 1), false));
+            members.add(new Names.Field(name, args.get(i + 1), ObjectType.NONE));
         }
         return object(members, " : ", ", ");
     }
@@ -73,7 +73,10 @@ record JsonBinder(Typing typing, Scope scope) {
         if (name.size() != 1 || !tables.keySet().equals(Set.copyOf(name))) {
             throw ErrorCode.UNSUPPORTED.error("row_to_json of anything but the only table of FROM is not supported");
         }
-        return object(Names.shown(tables.get(name.getFirst())), ":", ",");
+        List<Names.Field> members = Lists.map(
+                Names.shown(tables.get(name.getFirst())),
+                field -> field.with(binder.catalog().shown(field.object(), binder.name(field.value()), table.at())));
+        return object(members, ":", ",");
     }
 
     private Expr object(List<Names.Field> members, String colon, String comma) {

@@ -6,7 +6,8 @@ import java.util.stream.Stream;
 
 /**
  * Whether a value is an object such as a {@code regclass}. To expressions and plans that is just its oid, so this goes beside each
- * column, and the name is looked up only where the value becomes text or is sent to the client.
+ * column, and the name is looked up only where the value becomes text or is sent to the client. An array of objects has the type of
+ * its elements.
  */
 enum ObjectType {
     NONE,
@@ -15,6 +16,7 @@ enum ObjectType {
     REGCLASS,
     REGTYPE,
     REGNAMESPACE,
+    REGROLE,
     /** A number that is an object in some rows only. Which type wins depends on types that are not told apart here. */
     MIXED;
 
@@ -22,9 +24,10 @@ enum ObjectType {
     static ObjectType named(String type) {
         return switch (type) {
             case "oid" -> OID;
-            case "regclass" -> REGCLASS;
-            case "regtype" -> REGTYPE;
-            case "regnamespace" -> REGNAMESPACE;
+            case "regclass", "_regclass" -> REGCLASS;
+            case "regtype", "_regtype" -> REGTYPE;
+            case "regnamespace", "_regnamespace" -> REGNAMESPACE;
+            case "regrole", "_regrole" -> REGROLE;
             default -> NONE;
         };
     }
@@ -33,6 +36,11 @@ enum ObjectType {
     static ObjectType common(Stream<ObjectType> types) {
         return types.reduce((a, b) -> a == b ? a : a.isObject() || b.isObject() ? MIXED : OID)
                 .orElse(NONE);
+    }
+
+    /** Of an array of these. One of plain oids is like any other. */
+    ObjectType inArray() {
+        return this == OID ? NONE : this;
     }
 
     boolean isObject() {

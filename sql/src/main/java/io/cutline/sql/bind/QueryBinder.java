@@ -46,48 +46,23 @@ final class QueryBinder {
     }
 
     Output query(Query query, Scope outer) {
-<<<<<<< HEAD
         return query(query, outer, Reader.QUERY);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        Scope scope = query.with().isEmpty() ? outer : with(query.with(), outer);
-        if (query.body() instanceof Query.Select select) {
-            return new SelectBinder(binder, scope).select(select, query);
-        }
-        Output output = body(query.body(), scope);
-        if (query.orderBy().isEmpty() && query.offset() == null && query.limit() == null) {
-            return output;
-        }
-        Output finished = new Output(binder.finish(output), output.names());
-        return new SelectBinder(binder, scope).order(finished, query);
-=======
-        Scope scope = query.with().isEmpty() ? outer : with(query.with(), outer);
-        if (query.body() instanceof Query.Select select) {
-            return new SelectBinder(binder, scope).select(select, query);
-        }
-        return ordered(body(query.body(), scope), query, scope);
-    }
-
-    private Output ordered(Output output, Query query, Scope scope) {
-        if (query.orderBy().isEmpty() && query.offset() == null && query.limit() == null) {
-            return output;
-        }
-        Output finished = new Output(binder.finish(output), output.names());
-        return new SelectBinder(binder, scope).order(finished, query);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     Output query(Query query, Scope outer, Reader reader) {
         Scope scope = query.with().isEmpty() ? outer : with(query.with(), outer);
-        boolean ordered = !query.orderBy().isEmpty() || query.offset() != null || query.limit() != null;
         if (query.body() instanceof Query.Select select) {
             return new SelectBinder(binder, scope, reader).select(select, query);
-        } else if (!ordered && query.body() instanceof Query.Nested nested) {
+        } else if (!query.isOrderedOrCut() && query.body() instanceof Query.Nested nested) {
             return query(nested.query(), scope, reader);
         }
-        Output output = body(query.body(), scope);
+        return ordered(body(query.body(), scope), query, scope, reader);
+    }
+
+    private Output ordered(Output output, Query query, Scope scope, Reader reader) {
         boolean needsNames =
                 reader == Reader.CLIENT && output.objects().stream().anyMatch(ObjectType::isObject);
-        return ordered || needsNames
+        return query.isOrderedOrCut() || needsNames
                 ? new SelectBinder(binder, scope, reader).order(binder.finish(output), query)
                 : output;
     }
@@ -118,20 +93,12 @@ final class QueryBinder {
         Map<String, Output> queries = new HashMap<>();
         Scope scope = outer.nest(queries);
         for (Query.With with : definitions) {
-<<<<<<< HEAD
-            Output output = binder.finish(query(with.query(), scope));
+            Output output = binder.finish(with.recursive() ? recursive(with, scope) : query(with.query(), scope));
             Output named = new Output(output.rows(), renamed(output.names(), with.name()), output.objects());
             // A single use has none to agree with, and so its guards may enter it.
             if (with.mentions() > 1) {
                 workspace.pin(named.rows());
             }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            Output output = query(with.query(), scope);
-            Output named = new Output(binder.finish(output), renamed(output.names(), with.name()));
-=======
-            Output output = with.recursive() ? recursive(with, scope) : query(with.query(), scope);
-            Output named = new Output(binder.finish(output), renamed(output.names(), with.name()));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             if (queries.put(with.name().table(), named) != null) {
                 throw new SqlException(
                         ErrorCode.DUPLICATE_ALIAS,
@@ -147,7 +114,7 @@ final class QueryBinder {
         Query query = with.query();
         // Until its columns are known, to read it is an error.
         Map<String, Output> itself =
-                new HashMap<>(Map.of(with.name().table(), new Output(binder.newWorkTable(List.of()), List.of())));
+                new HashMap<>(Map.of(with.name().table(), new Output(binder.newWorkTable(List.of()), List.of(), List.of())));
         Scope around = outer.nest(itself);
         if (!(query.body() instanceof Query.Compound(Query.Body first, List<Query.Step> steps))
                 || !steps.getLast().operator().name().startsWith("UNION")) {
@@ -156,15 +123,21 @@ final class QueryBinder {
         Scope scope = with(query.with(), around);
         Query.Step last = steps.getLast();
         Output seed = compound(new Query.Compound(first, steps.subList(0, steps.size() - 1)), scope);
-        Node start = binder.finish(seed);
+        Node start = binder.finish(seed).rows();
         Node.WorkTable table = binder.newWorkTable(workspace.fresh(start.columns()));
-        itself.put(with.name().table(), new Output(table, renamed(seed.names(), with.name())));
+        itself.put(with.name().table(), new Output(table, renamed(seed.names(), with.name()), seed.objects()));
         Output step = body(last.operand(), scope);
         boolean distinct = last.operator() == SetOperator.UNION;
         if (!binder.isRead(table)) {
-            Node rows = Binder.at(last.at(), () -> combine(last.operator(), seed, step));
-            return ordered(new Output(distinct ? rows.distinct() : rows, seed.names()), query, scope);
-        } else if (!query.orderBy().isEmpty() || query.offset() != null || query.limit() != null) {
+            Unified arms = unify(List.of(fields(seed), fields(step)), "UNION", last.at());
+            Node rows = combine(last.operator(), seed.rows(), step.rows(), arms.rows());
+            Output union = ordered(new Output(distinct ? rows.distinct() : rows, seed.names(), arms.objects()), query, scope, Reader.QUERY);
+            // Its ORDER BY may have been the first to read it.
+            if (!binder.isRead(table)) {
+                return union;
+            }
+        }
+        if (query.isOrderedOrCut()) {
             throw SqlException.unsupported("ORDER BY, OFFSET or LIMIT in a recursive query", last.at());
         } else if (!passesRowsOf(step.rows(), table, Collections.newSetFromMap(new IdentityHashMap<>()))) {
             throw new SqlException(
@@ -172,8 +145,8 @@ final class QueryBinder {
                     "a recursive reference must not be aggregated, in a subquery, or on the optional side of a join",
                     last.at());
         }
-        List<List<Expr>> typed =
-                Binder.at(last.at(), () -> unify(List.of(List.copyOf(start.columns()), step.values()), "UNION"));
+        Unified unified = unify(List.of(fields(new Output(start, seed.names(), seed.objects())), fields(step)), "UNION", last.at());
+        List<List<Expr>> typed = unified.rows();
         if (!typed.getFirst().equals(start.columns())) {
             throw new SqlException(
                     ErrorCode.DATATYPE_MISMATCH,
@@ -184,8 +157,7 @@ final class QueryBinder {
         List<Ref> columns = holding(workspace.fresh(start.columns()), typed);
         return new Output(
                 new Node.Recursive(
-                        table.id(), columns, start, workspace.project(step.rows(), typed.getLast()), distinct),
-                seed.names());
+                        table.id(), columns, start, computed(step.rows(), typed.getLast()), distinct), seed.names(), unified.objects());
     }
 
     /** Whether each of the node's rows can stem from one of the table's. */
@@ -238,9 +210,7 @@ final class QueryBinder {
         for (int i = 0; i < steps.size(); i++) {
             Query.Step step = steps.get(i);
             Output right = body(step.operand(), scope);
-            String name = step.operator() == SetOperator.UNION_ALL
-                    ? "UNION"
-                    : step.operator().name();
+            String name = step.operator().name().replace("_ALL", "");
             Unified unified = unify(List.of(fields(left), fields(right)), name, step.at());
             if (left.values().isEmpty()) {
                 throw SqlException.unsupported(name + " of no columns", step.at());
@@ -249,49 +219,19 @@ final class QueryBinder {
             // In a run of UNIONs only the last need remove duplicates.
             boolean distinctLater = i + 1 < steps.size() && steps.get(i + 1).operator() == SetOperator.UNION;
             left = new Output(
-<<<<<<< HEAD
-                    step.operator() == SetOperator.UNION_ALL || distinctLater ? rows : rows.distinct(),
+                    step.operator().name().endsWith("_ALL") || distinctLater ? rows : rows.distinct(),
                     left.names(),
                     unified.objects());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                    step.operator() == SetOperator.UNION_ALL || distinctLater ? rows : rows.distinct(), left.names());
-=======
-                    step.operator().name().endsWith("_ALL") || distinctLater ? rows : rows.distinct(), left.names());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         return left;
     }
 
     /** The result may have duplicates. */
-<<<<<<< HEAD
     private Node combine(SetOperator operator, Node left, Node right, List<List<Expr>> typed) {
         Node first = typed.getFirst().equals(left.columns()) && left instanceof Node.Union
                 ? left
                 : computed(left, typed.getFirst());
         Node second = computed(right, typed.getLast());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private Node combine(SetOperator operator, Output left, Output right) {
-        String name = operator == SetOperator.UNION_ALL ? "UNION" : operator.name();
-        List<List<Expr>> typed = unify(List.of(left.values(), right.values()), name);
-        if (left.values().isEmpty()) {
-            throw ErrorCode.UNSUPPORTED.error(name, " of no columns is not supported");
-        }
-        Node first = typed.getFirst().equals(left.rows().columns()) && left.rows() instanceof Node.Union
-                ? left.rows()
-                : workspace.project(left.rows(), typed.getFirst());
-        Node second = workspace.project(right.rows(), typed.getLast());
-=======
-    private Node combine(SetOperator operator, Output left, Output right) {
-        String name = operator.name().replace("_ALL", "");
-        List<List<Expr>> typed = unify(List.of(left.values(), right.values()), name);
-        if (left.values().isEmpty()) {
-            throw ErrorCode.UNSUPPORTED.error(name, " of no columns is not supported");
-        }
-        Node first = typed.getFirst().equals(left.rows().columns()) && left.rows() instanceof Node.Union
-                ? left.rows()
-                : workspace.project(left.rows(), typed.getFirst());
-        Node second = workspace.project(right.rows(), typed.getLast());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         if (operator == SetOperator.INTERSECT || operator == SetOperator.EXCEPT) {
             Kind kind = operator == SetOperator.INTERSECT ? Kind.SEMI : Kind.ANTI;
             IntStream.range(0, first.columns().size())

@@ -62,17 +62,11 @@ final class SelectBinder {
         Expr having = terms.condition(select.having(), "HAVING");
         List<SortKey> orderBy = orderBy(query, terms);
         List<Integer> distinctOn = Lists.map(select.distinctOn(), term -> position(term, "DISTINCT ON", terms));
-<<<<<<< HEAD
-        select.groupBy().forEach(key -> groupBy(key, scope, terms));
         if (select.distinct()) {
             requireKeysSelected();
         }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        select.groupBy().forEach(key -> groupBy(key, scope, terms));
-=======
         grouping.requireRowValues(List.of(having), ErrorCode.WINDOWING_ERROR, "HAVING");
         values.forEach(grouping.sets()::requireUnconditional);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
         Node rows = grouping.groupBy(
                 select.groupBy(), key -> groupKey(key, scope, terms), Unnester.filter(workspace, from.rows(), where));
@@ -139,18 +133,8 @@ final class SelectBinder {
                 addColumn(field, star.at());
             }
         } else {
-<<<<<<< HEAD
-            Expr value = item.term() instanceof Term.RowNumber number
-                    ? new RowNumbers(binder, outer).bind(number, select, scope.names())
-                    : reader == Reader.CLIENT ? terms.forClient(item.term()) : terms.bind(item.term());
+            Expr value = reader == Reader.CLIENT ? terms.forClient(item.term()) : terms.bind(item.term());
             String name = item.alias() != null ? item.alias() : terms.label(item.term());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            Expr value = item.term() instanceof Term.RowNumber number
-                    ? new RowNumbers(binder, outer).bind(number, select, scope.names())
-                    : terms.shown(item.term());
-=======
-            Expr value = terms.shown(item.term());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             addColumn(
                     new Field(name, value, terms.objectOf(item.term())),
                     item.term().at());

@@ -2,39 +2,23 @@ package io.cutline.sql.bind;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
-import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.typing.Typing;
-<<<<<<< HEAD
 import io.cutline.core.expr.value.Casts;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import io.cutline.core.expr.value.TextFormat;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Subquery;
-<<<<<<< HEAD
 import io.cutline.plan.algebra.Terms;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.catalog.Definitions;
 import io.cutline.sql.parse.Declared;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import io.cutline.plan.algebra.Workspace;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
 import java.util.ArrayList;
-<<<<<<< HEAD
 import java.util.BitSet;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,31 +32,15 @@ final class TermBinder {
     /** Writing out a number such as 1e100000 takes milliseconds. */
     private static final int STEPS_OF_HUGE_NUMBER = 10_000;
 
-    private static final Map<String, String> OPPOSITES =
+    static final Map<String, String> OPPOSITES =
             Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
-
-<<<<<<< HEAD
-    private static final Set<String> CHOOSE_AN_ARGUMENT = Set.of("coalesce", "greatest", "least");
-
-    /** These give a plain oid for an oid or an object. */
-    private static final Set<String> KEEP_AN_OID = Set.of("min", "max", "nullif");
-
-    /** The other functions that take an oid, beside the catalog's own. */
-    private static final Set<String> TAKE_AN_OID = Set.of("count", "pg_typeof", "int4", "int8");
-
-    /** The functions that PostgreSQL has for a real as well. */
-    private static final Set<String> KEEP_A_REAL = Set.of("abs", "pg_typeof");
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    /** The functions that would spell out an argument of any type. */
-    private static final Set<String> TAKE_TEXT =
-            Set.of("concat", "concat_ws", "format", "quote_literal", "quote_nullable", "to_json", "json_build_object");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     private final Binder binder;
     private final Conversions conversions;
     private final Typing typing;
     private final Scope scope;
+    private final CallBinder calls;
+    private final ArrayBinder arrays;
     private final IdentityHashMap<Query, BoundSubquery> subqueries = new IdentityHashMap<>();
 
     TermBinder(Binder binder, Scope scope) {
@@ -80,34 +48,26 @@ final class TermBinder {
         this.conversions = new Conversions(binder);
         this.typing = binder.typing();
         this.scope = scope;
+        this.calls = new CallBinder(binder, scope, this);
+        this.arrays = new ArrayBinder(binder, this);
     }
 
     Expr bind(Term term) {
-<<<<<<< HEAD
         return withNow(expr(term));
     }
 
     /** A column of the statement's result. */
     Expr forClient(Term term) {
-        return withNow(conversions.written(field(term)));
-    }
-
-    private Expr withNow(Expr value) {
-        return Exprs.rewrite(value, node -> {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return Exprs.rewrite(expr(term), node -> {
-=======
-        return finished(expr(term));
+        return withNow(field(term).value());
     }
 
     /** The call of a function in FROM, which may give a set. */
     Expr tableFunction(Term.Call call) {
-        return finished(Binder.at(call.at(), () -> new CallBinder(binder, scope).call(call, this::bind)));
+        return withNow(Binder.at(call.at(), () -> calls.valueOrSet(call)));
     }
 
-    private Expr finished(Expr expr) {
-        return Exprs.rewrite(expr, node -> {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    Expr withNow(Expr value) {
+        return Exprs.rewrite(value, node -> {
             // Typing may use one operand twice, and every later walk would pay for each use.
             binder.step();
             return node instanceof Expr.Call call && call.op() == Op.NOW
@@ -116,7 +76,6 @@ final class TermBinder {
         });
     }
 
-<<<<<<< HEAD
     /** The term must have been bound. */
     ObjectType objectOf(Term term) {
         return switch (term) {
@@ -125,18 +84,15 @@ final class TermBinder {
             case Term.Parameter parameter when parameter.declared() == Declared.OID -> ObjectType.OID;
             case Term.Scalar scalar -> subquery(scalar.query()).objects().getFirst();
             case Term.Case choice -> objectAmong(outcomes(choice));
-            case Term.Call call when CHOOSE_AN_ARGUMENT.contains(call.name()) -> objectAmong(call.args());
-            case Term.Call call
-            when KEEP_AN_OID.contains(call.name()) ->
-                objectAmong(call.args()).isOid() ? ObjectType.OID : ObjectType.NONE;
-            case Term.Call call when call.name().equals("pg_typeof") -> ObjectType.REGTYPE;
-            case Term.Call call
-            when call.name().startsWith("to_") -> ObjectType.named(call.name().substring("to_".length()));
+            case Term.Call call -> calls.objectOf(call);
+            case Term.Array array -> objectAmong(array.items()).inArray();
+            case Term.ArrayOfRows array -> subquery(array.query()).objects().getFirst().inArray();
+            case Term.Subscript subscript -> objectOf(subscript.array());
             default -> ObjectType.NONE;
         };
     }
 
-    private ObjectType objectAmong(List<Term> choices) {
+    ObjectType objectAmong(List<Term> choices) {
         return ObjectType.common(choices.stream()
                 .filter(term -> !(term instanceof Term.Null
                         || term instanceof Term.Text
@@ -145,14 +101,14 @@ final class TermBinder {
     }
 
     /** Terms that must have one type. */
-    private List<Expr> alike(List<Term> terms) {
+    List<Expr> alike(List<Term> terms) {
         List<Field> fields = Lists.map(terms, this::field);
         return alike(terms, fields, fields);
     }
 
     /** @param inOrder the fields as PostgreSQL goes through them for their type */
     private List<Expr> alike(List<Term> terms, List<Field> fields, List<Field> inOrder) {
-        ObjectType object = objectAmong(terms);
+        ObjectType object = fields.stream().anyMatch(field -> field.value().type().isArray()) ? ObjectType.NONE : objectAmong(terms);
         return Lists.map(
                 fields,
                 field -> binder.catalog()
@@ -169,33 +125,30 @@ final class TermBinder {
     }
 
     /** Its value must pass through {@link Conversions}. */
-    private Field field(Term term) {
+    Field field(Term term) {
         if (term instanceof Term.Parameter parameter) {
             return new Field("", typing.param(parameter.index()), objectOf(term), false, parameter.declared());
-        } else if (term instanceof Term.Prefix(String sign, Term.Parameter real, int _)
-                && real.declared() == Declared.REAL) {
-            return field(real).with(typing.prefix(sign, field(real).value()));
         }
         return new Field("", expr(term), objectOf(term));
     }
 
-    private Expr converted(Term term) {
+    Expr converted(Term term) {
         return term == null ? null : conversions.converted(field(term));
     }
 
     /** The terms must have been bound. */
-    private void requireNoOid(String operation, List<Term> operands) {
+    void requireNoOid(String operation, List<Term> operands) {
         if (operands.stream().anyMatch(term -> objectOf(term).isOid())) {
             throw ErrorCode.UNDEFINED_FUNCTION.error(operation, " does not exist for an oid");
         }
     }
 
     /** A term that is about to become text. */
-    private Expr named(Term term) {
-        return named(term, conversions.castTo(Type.TEXT, field(term)));
+    Expr named(Term term) {
+        return named(term, converted(term));
     }
 
-    private Expr named(Term term, Expr value) {
+    Expr named(Term term, Expr value) {
         if (term instanceof Term.Call call && call.name().equals("pg_typeof")) {
             // GROUP BY would not find its key in the subquery that looks up a name.
             Term asked = call.args().getFirst();
@@ -204,32 +157,6 @@ final class TermBinder {
         }
         ObjectType object = objectOf(term);
         return object.isObject() ? binder.catalog().shown(object, withNow(value), term.at()) : value;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** A term as a client sees it: an object's name, where expressions have its oid. */
-    Expr shown(Term term) {
-        Expr value = bind(term);
-        return term instanceof Term.Cast cast && CatalogBinder.namesObjects(cast.type())
-                ? binder.catalog().nameOf(cast, value)
-                : value;
-=======
-    /** A term as a client sees it: an object's name, where expressions have its oid. */
-    Expr shown(Term term) {
-        if (term instanceof Term.Cast cast && namesObjectsInArray(cast)) {
-            return unsupported(new Term.Unsupported(
-                    "showing a " + cast.type().substring(1) + "[] is not supported", List.of(term), cast.at()));
-        }
-        Expr value = bind(term);
-        return term instanceof Term.Cast cast && CatalogBinder.namesObjects(cast.type())
-                ? binder.catalog().nameOf(cast, value)
-                : value;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
-    }
-
-    /** A term that is about to become text. */
-    private Expr named(Term term) {
-        return term instanceof Term.Cast cast && (CatalogBinder.namesObjects(cast.type()) || namesObjectsInArray(cast))
-                ? shown(term)
-                : expr(term);
     }
 
     /** TRUE for an absent one. */
@@ -242,14 +169,8 @@ final class TermBinder {
         return ownName(term)
                 .orElse(
                         switch (term) {
-<<<<<<< HEAD
-                            case Term.Cast cast -> cast.type();
-                            case Term.Collated collated -> label(collated.operand());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                            case Term.Cast cast -> cast.type();
-=======
                             case Term.Cast cast -> cast.type().replaceFirst("^_", "");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                            case Term.Collated collated -> label(collated.operand());
                             case Term.Case _ -> "case";
                             default -> "?column?";
                         });
@@ -259,11 +180,11 @@ final class TermBinder {
         return switch (term) {
             case Term.Name name -> Optional.of(scope.column(name).name());
             case Term.Call call -> Optional.of(call.name().substring(call.name().lastIndexOf('.') + 1));
+            case Term.Array _, Term.ArrayOfRows _ -> Optional.of("array");
+            case Term.Subscript subscript -> ownName(subscript.array());
             case Term.Cast cast -> ownName(cast.operand());
             case Term.Collated collated -> ownName(collated.operand());
             case Term.Case choice -> ownName(choice.otherwise());
-            case Term.Array _, Term.ArrayOfRows _ -> Optional.of("array");
-            case Term.Subscript subscript -> ownName(subscript.array());
             case Term.Exists _ -> Optional.of("exists");
             case Term.Scalar scalar ->
                 Optional.of(subquery(scalar.query()).names().getFirst());
@@ -271,7 +192,7 @@ final class TermBinder {
         };
     }
 
-    private Expr expr(Term term) {
+    Expr expr(Term term) {
         binder.step();
         return Binder.at(term.at(), () -> switch (term) {
             case Term.Name name -> binder.name(scope.column(name).value());
@@ -293,7 +214,6 @@ final class TermBinder {
             case Term.NotDistinct test ->
                 Exprs.and(pairwise(items(test.left()), items(test.right()), typing::notDistinct));
             case Term.In in -> in(in);
-            case Term.InArray in -> inArray(in);
             case Term.Like like ->
                 typing.like(
                         field(like.value()).value(),
@@ -302,31 +222,23 @@ final class TermBinder {
                         like.ignoreCase());
             case Term.Case choice -> choice(choice);
             case Term.Cast cast -> cast(cast);
-<<<<<<< HEAD
             case Term.Collated collated -> collated(expr(collated.operand()));
-            case Term.Call call -> call(call);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            case Term.Call call ->
-                new CallBinder(binder, scope).call(call, Typing.isAggregate(call.name()) ? this::bind : this::expr);
-=======
-            case Term.Call call -> call(call);
-            case Term.Array array -> typing.array(Lists.map(array.items(), this::expr));
-            case Term.ArrayOfRows array -> arrayOf(subquery(array.query()));
+            case Term.Call call -> calls.value(call);
+            case Term.Array array -> arrays.of(array.items());
+            case Term.ArrayOfRows array -> arrays.of(subquery(array.query()));
             case Term.Subscript subscript ->
                 typing.subscript(expr(subscript.array()), Lists.map(subscript.places(), this::expr));
-            case Term.Elementwise test -> elementwise(test);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            case Term.Elementwise test -> arrays.elementwise(test);
+            case Term.GroupingSets _ -> throw new IllegalStateException("grouping sets stand only in GROUP BY");
             case Term.Scalar scalar -> scalar(scalar);
             case Term.Exists exists ->
                 standIn(new Subquery.Exists(subquery(exists.query()).rows()));
             case Term.Quantified quantified -> quantified(quantified);
             case Term.Unsupported missing -> unsupported(missing);
-            case Term.GroupingSets _ -> throw new IllegalStateException("grouping sets stand only in GROUP BY");
             case Term.Star _, Term.Row _ -> throw SqlException.unsupported("a whole row as a value", term.at());
         });
     }
 
-<<<<<<< HEAD
     private Expr prefix(Term.Prefix prefix) {
         Expr value = typing.prefix(prefix.symbol(), expr(prefix.operand()));
         requireNoOid("operator " + prefix.symbol(), List.of(prefix.operand()));
@@ -360,159 +272,27 @@ final class TermBinder {
                 item -> !Terms.variables(named.get(item + 1)).intersects(own));
     }
 
-    /** Unlike those of a list, the items get their one type without the value. */
-    private Expr inArray(Term.InArray in) {
-        if (in.value() instanceof Term.Row) {
-            throw ErrorCode.UNSUPPORTED.error("an array of rows is not supported");
-        }
-        Field value = field(in.value());
-        List<Expr> items = alike(in.items());
-        Type type = typing.commonType(items, "ARRAY");
-        ObjectType object = objectAmong(in.items());
-        List<List<Expr>> pairs =
-                Lists.map(items, item -> comparable(value, new Field("", typing.coerce(item, type), object)));
-        return typing.in(pairs.getFirst().getFirst(), Lists.map(pairs, List::getLast));
-    }
-
     /** An item of a list after IN. A {@code varchar} there goes no further than the test. */
     private static Field listed(Field item) {
         return item.declared() == Declared.VARCHAR ? new Field("", item.value(), item.object()) : item;
     }
 
-    private Expr call(Term.Call call) {
-        CallBinder calls = new CallBinder(binder, scope);
-        if (Typing.isAggregate(call.name())) {
-            Expr value = calls.aggregate(call, this::bind);
-            requireOidsTaken(call);
-            return value;
-        } else if (call.name().equals("nullif") && call.args().size() == 2) {
-            Field value = field(call.args().getFirst());
-            return calls.call(
-                    call,
-                    comparable(
-                            value.with(conversions.kept(value)),
-                            field(call.args().getLast())));
-        } else if (CHOOSE_AN_ARGUMENT.contains(call.name())) {
-            return calls.call(call, alike(call.args()));
-        } else if (Set.of("concat", "concat_ws", "text").contains(call.name())) {
-            // What is concatenated keeps its padding, and a separator does not.
-            int cast =
-                    call.name().equals("concat") ? 0 : Math.min(1, call.args().size());
-            return calls.call(
-                    call,
-                    Lists.concat(
-                            Lists.map(call.args().subList(0, cast), this::named),
-                            Lists.map(
-                                    call.args().subList(cast, call.args().size()),
-                                    arg -> named(arg, conversions.written(field(arg))))));
-        }
-        List<Expr> args = Lists.map(call.args(), arg -> argument(call.name(), arg));
-        Expr value = calls.call(call, args);
-        requireOidsTaken(call);
-        if (call.name().equals("int4") && objectOf(call.args().getFirst()).isOid()) {
-            return cast(new Term.Cast(call.args().getFirst(), "int4", List.of(), call.at()));
-        }
-        return call.name().equals("pg_typeof")
-                ? calls.typeOf(args.getFirst(), typeName(call.args().getFirst(), args.getFirst()))
-                : value;
-    }
-
-    private Expr argument(String function, Term term) {
-        if (KEEP_A_REAL.contains(function)) {
-            return expr(term);
-        }
-        return function.equals("octet_length") ? field(term).value() : converted(term);
-    }
-
-    private void requireOidsTaken(Term.Call call) {
-        if (!KEEP_AN_OID.contains(call.name())
-                && !TAKE_AN_OID.contains(call.name())
-                && Definitions.function(call.name(), call.args().size()).isEmpty()) {
-            requireNoOid("function " + call.name(), call.args());
-        }
-    }
-
-    private String typeName(Term term, Expr value) {
+    String typeName(Term term, Expr value) {
         ObjectType object = objectOf(term);
         if (value.type() == Type.TEXT && binder.hasOtherText()) {
             throw ErrorCode.UNSUPPORTED.error("pg_typeof of text that may be a varchar or a name is not supported");
         }
         return object.isOid() ? object.sqlName() : value.type().sqlName();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    private Expr call(Term.Call call) {
-        boolean standsApart = Typing.isAggregate(call.name())
-                || call.over() != null
-                || call.name().equals("grouping");
-        Expr value = new CallBinder(binder, scope)
-                .call(call, standsApart ? this::bind : TAKE_TEXT.contains(call.name()) ? this::named : this::expr);
-        if (!(value instanceof Expr.Call function && function.op().returnsSet())) {
-            return value;
-        }
-        if (scope.aggregates() == null) {
-            throw ErrorCode.UNSUPPORTED.error("set-returning functions are not allowed in ", scope.clause());
-        }
-        return scope.aggregates().sets().add(finished(value));
     }
 
-    /** The query's order becomes the aggregate's own, since a correlated subquery is not run in order. */
-    private Expr arrayOf(Output output) {
-        if (output.names().size() != 1) {
-            throw ErrorCode.SYNTAX_ERROR.error("subquery must return only one column");
-        }
-        Workspace workspace = binder.workspace();
-        Node.Project selected = (Node.Project) output.rows();
-        List<SortKey> keys =
-                selected.input() instanceof Node.Sort sort && sort.partition().isEmpty() ? sort.keys() : List.of();
-        List<Expr> args = new ArrayList<>(selected.values());
-        List<SortKey> order = Lists.map(
-                keys,
-                key -> key.moved(variable -> {
-                    args.add(Lists.filter(selected.input().columns(), column -> column.index() == variable)
-                            .getFirst());
-                    return args.size() - 1;
-                }));
-        Grouping all = new Grouping(workspace, Names.NONE);
-        Expr array = all.measure(OrderedAggregates.gathering(args, order), false, null);
-        Expr gathered =
-                standIn(new Subquery.Scalar(workspace.project(all.aggregate(selected.input()), List.of(array))));
-        return Exprs.call(Op.COALESCE, array.type(), gathered, typing.array(List.of(), array.type()));
-    }
-
-    private Expr elementwise(Term.Elementwise test) {
-        String symbol = test.symbol();
-        if (!OPPOSITES.containsKey(symbol) && !symbol.matches("!?~~?\\*?")) {
-            throw SqlException.unsupported(symbol + " with ANY or ALL", test.at());
-        }
-        String opposite = OPPOSITES.getOrDefault(symbol, symbol.startsWith("!") ? symbol.substring(1) : "!" + symbol);
-        Expr any = typing.any(test.all() ? opposite : symbol, expr(test.left()), expr(test.array()));
-        return test.all() ? Exprs.not(any) : any;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
-    }
-
-    private Expr cast(Term.Cast cast) {
-<<<<<<< HEAD
-        if (objectOf(cast).isObject()) {
-            return binder.catalog().cast(new Field("", bind(cast.operand()), objectOf(cast.operand())), cast);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (CatalogBinder.namesObjects(cast.type())) {
-            return binder.catalog().oidOf(cast, expr(cast.operand()));
-=======
-        if (cast.type().endsWith("bpchar")
-                && cast.modifiers().isEmpty()
-                && binder.catalog().isRead()) {
+    Expr cast(Term.Cast cast) {
+        if (cast.type().endsWith("bpchar") && cast.modifiers().isEmpty() && binder.catalog().isRead()) {
             // The catalog's codes of one letter are text.
             return cast(new Term.Cast(cast.operand(), cast.type().replace("bpchar", "varchar"), List.of(1), cast.at()));
-        } else if (namesObjectsInArray(cast)) {
-            return oidsOf(cast);
-        } else if (cast.operand() instanceof Term.Array array && cast.type().startsWith("_")) {
-            String element = cast.type().substring(1);
-            return typing.array(
-                    Lists.map(array.items(), item -> cast(new Term.Cast(item, element, cast.modifiers(), cast.at()))),
-                    Typing.type(cast.type()));
-        } else if (CatalogBinder.namesObjects(cast.type())) {
-            return binder.catalog().oidOf(cast, expr(cast.operand()));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        } else if (cast.type().startsWith("_")) {
+            return arrays.cast(cast);
+        } else if (objectOf(cast).isObject()) {
+            return binder.catalog().cast(new Field("", bind(cast.operand()), objectOf(cast.operand())), cast);
         } else if (cast.type().equals("regproc")) {
             binder.noteOtherText();
             return binder.catalog()
@@ -524,11 +304,10 @@ final class TermBinder {
             }
             return typing.cast(named(cast.operand()), cast.type(), cast.modifiers());
         }
-<<<<<<< HEAD
         Field operand = field(cast.operand());
         return operand.object().isOid() || objectOf(cast).isOid()
                 ? binder.catalog().cast(operand, cast)
-                : typing.cast(conversions.castTo(Typing.type(cast.type()), operand), cast.type(), cast.modifiers());
+                : typing.cast(conversions.converted(operand), cast.type(), cast.modifiers());
     }
 
     private static Expr collated(Expr text) {
@@ -537,42 +316,10 @@ final class TermBinder {
                     "collations are not supported by type ", text.type().sqlName());
         }
         return text;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        boolean toName = cast.operand() instanceof Term.Cast && Typing.type(cast.type()) == Type.TEXT;
-        return typing.cast(toName ? shown(cast.operand()) : expr(cast.operand()), cast.type(), cast.modifiers());
-=======
-        boolean toName = Typing.type(cast.type()).scalar() == Type.TEXT;
-        return typing.cast(toName ? named(cast.operand()) : expr(cast.operand()), cast.type(), cast.modifiers());
-    }
-
-    private static boolean namesObjectsInArray(Term.Cast cast) {
-        return cast.type().startsWith("_")
-                && CatalogBinder.namesObjects(cast.type().substring(1));
-    }
-
-    /** An array such as {@code regtype[]} must be spelled out, since each name in it is a subquery. */
-    private Expr oidsOf(Term.Cast cast) {
-        List<Term> names = switch (cast.operand()) {
-            case Term.Array array -> array.items();
-            case Term.Text(String text, int at) ->
-                ((SqlArray) TextFormat.parse(Type.TEXT_ARRAY, text))
-                        .stream()
-                                .<Term>map(name -> name == null ? new Term.Null(at) : new Term.Text((String) name, at))
-                                .toList();
-            default -> null;
-        };
-        String element = cast.type().substring(1);
-        return names == null
-                ? unsupported(new Term.Unsupported(
-                        "a cast of a column to " + element + "[] is not supported", List.of(cast.operand()), cast.at()))
-                : typing.array(
-                        Lists.map(names, name -> cast(new Term.Cast(name, element, List.of(), cast.at()))),
-                        Type.OID_ARRAY);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** Clients ask the catalog about things that Cutline never has, so there it fails only if a row reaches it. */
-    private Expr unsupported(Term.Unsupported term) {
+    Expr unsupported(Term.Unsupported term) {
         CutlineException refusal = ErrorCode.UNSUPPORTED.error(term.message());
         if (!binder.catalog().isRead()) {
             throw refusal;
@@ -605,7 +352,6 @@ final class TermBinder {
     private Expr infix(String symbol, Term left, Term right) {
         boolean rows = left instanceof Term.Row && (right instanceof Term.Row || right instanceof Term.Scalar);
         if (symbol.equals("||")) {
-<<<<<<< HEAD
             return append(left, right);
         } else if (!OPPOSITES.containsKey(symbol)) {
             Field first = field(left);
@@ -613,20 +359,14 @@ final class TermBinder {
             // A pattern is matched against the padding too.
             Expr value = typing.operator(
                     symbol,
-                    symbol.contains("~") ? first.value() : conversions.operand(first, second),
-                    conversions.operand(second, first));
-            requireNoOid("operator " + symbol, List.of(left, right));
+                    symbol.contains("~") ? first.value() : conversions.converted(first),
+                    conversions.converted(second));
+            if (!first.value().type().isArray() && !second.value().type().isArray()) {
+                requireNoOid("operator " + symbol, List.of(left, right));
+            }
             return value;
         } else if (!rows) {
             return compare(symbol, List.of(field(left)), List.of(field(right))).getFirst();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (!rows || !OPPOSITES.containsKey(symbol)) {
-            return typing.operator(symbol, expr(left), expr(right));
-=======
-            return typing.operator(symbol, named(left), named(right));
-        } else if (!rows || !OPPOSITES.containsKey(symbol)) {
-            return typing.operator(symbol, expr(left), expr(right));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         List<Field> lefts = items(left);
         List<Field> rights = right instanceof Term.Scalar scalar ? onlyRow(scalar) : items(right);
@@ -662,7 +402,7 @@ final class TermBinder {
         return Lists.map(Lists.map(terms, this::field), item -> item.with(withNow(item.value())));
     }
 
-    private List<Expr> comparable(Field left, Field right) {
+    List<Expr> comparable(Field left, Field right) {
         return List.of(
                 binder.catalog().beside(right.object(), left.with(conversions.compared(left, right))),
                 binder.catalog().beside(left.object(), right.with(conversions.compared(right, left))));
@@ -737,7 +477,7 @@ final class TermBinder {
     private record BoundSubquery(Output output, List<Expr> named) {}
 
     /** It is bound once, but names its columns wherever it is written. */
-    private Output subquery(Query query) {
+    Output subquery(Query query) {
         BoundSubquery bound = subqueries.get(query);
         if (bound != null) {
             bound.named().forEach(binder::name);

@@ -1,5 +1,6 @@
 package io.cutline.sql.bind;
 
+import io.cutline.plan.algebra.Workspace;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
@@ -37,12 +38,14 @@ final class WindowBinder {
             Frame.Exclusion.NONE);
 
     private final Typing typing;
+    private final Workspace workspace;
     private final Scope scope;
     private final Function<Term, Expr> terms;
     private final List<Expr> inputs = new ArrayList<>();
 
     WindowBinder(Binder binder, Scope scope, Function<Term, Expr> terms) {
         this.typing = binder.typing();
+        this.workspace = binder.workspace();
         this.scope = scope;
         this.terms = terms;
     }
@@ -59,7 +62,7 @@ final class WindowBinder {
         var aggregate = new AggregateCall(
                 function.kind(),
                 function.type(),
-                Lists.map(function.args(), arg -> input(Grouping.admitted(arg, filter))),
+                Lists.map(function.args(), arg -> input(Grouping.admitted(workspace, arg, filter))),
                 false,
                 filter == null ? -1 : input(filter));
         return over(call, Kind.AGGREGATE, function.type(), List.of(), Optional.of(aggregate));

@@ -25,30 +25,11 @@ public final class Definitions {
     private static final Map<String, List<Macro>> FUNCTIONS = new HashMap<>();
 
     static {
-<<<<<<< HEAD
-        String text = Resource.text(Definitions.class, "catalog.sql");
+        String text = Resource.text(Definitions.class, "views.sql") + Resource.text(Definitions.class, "functions.sql");
         Effort.unstoppable(() -> Lexer.statements(text).forEach(Definitions::define));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        try {
-            Lexer.statements(Resources.toString(Definitions.class.getResource("catalog.sql"), StandardCharsets.UTF_8))
-                    .forEach(Definitions::define);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-=======
-        Lexer.statements(resource("views.sql") + resource("functions.sql")).forEach(Definitions::define);
     }
 
     private Definitions() {}
-
-    static String resource(String name) {
-        try {
-            return Resources.toString(Definitions.class.getResource(name), StandardCharsets.UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
-    }
 
     public static Optional<Query> view(String schema, String name) {
         return Optional.ofNullable(VIEWS.get(schema + "." + name));

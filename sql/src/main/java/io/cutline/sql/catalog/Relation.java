@@ -1,5 +1,6 @@
 package io.cutline.sql.catalog;
 
+import io.cutline.sql.Resource;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.cutline.core.data.Type;
@@ -31,10 +32,10 @@ public record Relation(String schema, String name, long oid, List<Attribute> att
         Map<String, Relation> relations = new LinkedHashMap<>();
         Splitter words = Splitter.on(CharMatcher.anyOf(" \n")).omitEmptyStrings();
         // A relation begins at the start of a line, and its columns are indented.
-        for (String entry : Splitter.onPattern("\n(?=\\S)").split(Definitions.resource("relations.txt"))) {
+        for (String entry : Splitter.onPattern("\n(?=\\S)").split(Resource.text(Relation.class, "relations.txt"))) {
             if (!entry.startsWith("#")) {
                 List<String> parts = words.splitToList(entry);
-                List<Attribute> attributes = Lists.map(parts.subList(3, parts.size()), Relation::attribute);
+                List<Attribute> attributes = parts.stream().skip(3).map(Relation::attribute).toList();
                 relations.put(
                         parts.get(0) + "." + parts.get(1),
                         new Relation(parts.get(0), parts.get(1), Long.parseLong(parts.get(2)), attributes));

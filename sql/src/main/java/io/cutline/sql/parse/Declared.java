@@ -4,7 +4,6 @@ package io.cutline.sql.parse;
 public enum Declared {
     /** The type that it is held as. */
     PLAIN,
-    REAL,
     CHAR,
     VARCHAR,
     NAME,

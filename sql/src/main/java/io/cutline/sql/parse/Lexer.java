@@ -22,11 +22,6 @@ public final class Lexer {
     /** The token, and its share of the syntax tree and the plan. */
     private static final long BYTES_PER_TOKEN = 200;
 
-    /** A literal passes through a buffer that doubles, and is kept as a token, in the plan and in what is sent to workers. */
-    private static final long BYTES_PER_CHARACTER = 8;
-
-    private static final int FREE_CHARACTERS = 64 << 10;
-
     private final String text;
     private int at;
 
@@ -39,20 +34,9 @@ public final class Lexer {
         return statements(text, _ -> {});
     }
 
-<<<<<<< HEAD
     /** @param memory is charged for all but a very short text, for its tokens as they are read, and for all that will be made of them */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** @param memory is charged for a long text's tokens as they are read, and for all that will be made of them */
-=======
-    /** @param memory is charged for a long text's characters, for its tokens as they are read, and for all that will be made of them */
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     public static List<List<Token>> statements(String text, MemoryAccount memory) {
-<<<<<<< HEAD
         if (text.length() > MOST_FREE_CHARACTERS) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-        if (text.length() > FREE_CHARACTERS) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             memory.add(BYTES_PER_CHARACTER * text.length());
         }
         Lexer lexer = new Lexer(text);

@@ -72,20 +72,9 @@ final class OperandParser {
     }
 
     private Term worded(int at) {
-<<<<<<< HEAD
-        tokens.refuse("an array", "array", "[");
         tokens.refuse("VARIADIC", "variadic");
         tokens.refuse("COLLATION FOR", "collation", "for");
         tokens.refuse("an empty row", "row", "(", ")");
-        if (tokens.accept("array")) {
-            var _ = subquery.get();
-            return Term.Unsupported.array(List.of(), at);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        tokens.refuse("an array", "array", "[");
-        if (tokens.accept("array")) {
-            var _ = subquery.get();
-            return Term.Unsupported.array(List.of(), at);
-=======
         if (tokens.accept("array", "[")) {
             tokens.refuse("an array of more than one dimension", "[");
             List<Term> items = tokens.sees("]") ? List.of() : tokens.list(terms::term);
@@ -93,7 +82,6 @@ final class OperandParser {
             return new Term.Array(items, at);
         } else if (tokens.accept("array")) {
             return new Term.ArrayOfRows(subquery.get(), at);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         } else if (tokens.accept("null")) {
             return new Term.Null(at);
         } else if (tokens.sees("true") || tokens.sees("false")) {
@@ -174,16 +162,8 @@ final class OperandParser {
         tokens.expect("(");
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
         String function = name.equals("trim") ? trimFunction() : name;
-<<<<<<< HEAD
         List<Term> args = tokens.sees(")") ? List.of() : arguments(keyword ? name : "");
-        tokens.refuse("ORDER BY in a call of " + name, "order");
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        List<Term> args = tokens.sees(")") ? List.of() : arguments(name);
-        tokens.refuse("ORDER BY in a call of " + name, "order");
-=======
-        List<Term> args = tokens.sees(")") ? List.of() : arguments(name);
         List<Query.Order> order = terms.orderBy();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         tokens.refuse("a named argument", "=>");
         tokens.refuse("a named argument", ":");
         tokens.expect(")");

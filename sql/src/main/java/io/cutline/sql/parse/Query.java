@@ -5,13 +5,12 @@ import java.util.List;
 
 /** A query as it was written. A clause that was left out is empty, or null if it is a single term. */
 public record Query(List<With> with, Body body, List<Order> orderBy, Term offset, Term limit) {
-<<<<<<< HEAD
+    public boolean isOrderedOrCut() {
+        return !orderBy.isEmpty() || offset != null || limit != null;
+    }
+
     /** @param mentions how often a table of that name is read in the query that defines it, which is at least how often it is used */
-    public record With(Alias name, Query query, int mentions) {}
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    public record With(Alias name, Query query) {}
-=======
-    public record With(Alias name, Query query, boolean recursive) {}
+    public record With(Alias name, Query query, boolean recursive, int mentions) {}
 
     /**
      * @param base the name of the window that it adds to, or null
@@ -25,7 +24,6 @@ public record Query(List<With> with, Body body, List<Order> orderBy, Term offset
     public record Bound(WindowCall.Bound.Side side, Term offset) {}
 
     public record NamedWindow(String name, Window window) {}
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     public record Order(Term term, boolean descending, boolean nullsFirst) {}
 

@@ -41,14 +41,8 @@ final class QueryParser {
             with = tokens.list(() -> with(recursive));
         }
         Body body = unions();
-<<<<<<< HEAD
         int at = tokens.at();
-        List<Query.Order> orderBy = tokens.accept("order", "by") ? tokens.list(this::order) : List.of();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        List<Query.Order> orderBy = tokens.accept("order", "by") ? tokens.list(this::order) : List.of();
-=======
         List<Query.Order> orderBy = terms.orderBy();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Term offset = offset();
         Term limit = limit();
         offset = offset == null ? offset() : offset;
@@ -89,8 +83,10 @@ final class QueryParser {
         if (!tokens.accept("not", "materialized")) {
             tokens.accept("materialized");
         }
-<<<<<<< HEAD
-        return new Query.With(name, tokens.inParentheses(this::query), 0);
+        Query query = tokens.inParentheses(this::query);
+        tokens.refuse("SEARCH in a recursive query", "search");
+        tokens.refuse("CYCLE in a recursive query", "cycle");
+        return new Query.With(name, query, recursive, 0);
     }
 
     private List<Query.With> counted(List<Query.With> definitions, int namedBefore) {
@@ -100,32 +96,8 @@ final class QueryParser {
         Multiset<String> named = HashMultiset.create(tablesNamed.subList(namedBefore, tablesNamed.size()));
         return definitions.stream()
                 .map(with -> new Query.With(
-                        with.name(), with.query(), named.count(with.name().table())))
+                        with.name(), with.query(), with.recursive(), named.count(with.name().table())))
                 .toList();
-    }
-
-    private Query.Order order() {
-        Term term = terms.term();
-        tokens.refuse("ORDER BY USING", "using");
-        boolean descending = !tokens.accept("asc") && tokens.accept("desc");
-        boolean nullsFirst = tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
-        return new Query.Order(term, descending, nullsFirst);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return new Query.With(name, tokens.inParentheses(this::query));
-    }
-
-    private Query.Order order() {
-        Term term = terms.term();
-        tokens.refuse("ORDER BY USING", "using");
-        boolean descending = !tokens.accept("asc") && tokens.accept("desc");
-        boolean nullsFirst = tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
-        return new Query.Order(term, descending, nullsFirst);
-=======
-        Query query = tokens.inParentheses(this::query);
-        tokens.refuse("SEARCH in a recursive query", "search");
-        tokens.refuse("CYCLE in a recursive query", "cycle");
-        return new Query.With(name, query, recursive);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private Term offset() {
@@ -308,6 +280,7 @@ final class QueryParser {
     private boolean seesCall() {
         tokens.refuse("ROWS FROM", "rows", "from");
         return tokens.peek().isWord()
+                && !tokens.sees("only")
                 && tokens.peek(tokens.peek(1).is(".") ? 3 : 1).is("(");
     }
 
@@ -321,7 +294,6 @@ final class QueryParser {
 
     private From table() {
         tokens.refuse("ONLY with parentheses", "only", "(");
-        tokens.refuse("ROWS FROM", "rows", "from", "(");
         tokens.accept("only");
         int at = tokens.at();
         boolean isKeywordCall = tokens.peek().isIn(OperandParser.NEED_NO_PARENTHESES);

@@ -40,9 +40,6 @@ public sealed interface Term {
 
     record In(Term value, List<Term> list, int at) implements Term {}
 
-    /** {@code value = ANY (ARRAY[items])}. */
-    record InArray(Term value, List<Term> items, int at) implements Term {}
-
     record Like(Term value, Term pattern, Term escape, boolean ignoreCase, int at) implements Term {}
 
     record Case(Term operand, List<Term> whens, List<Term> thens, Term otherwise, int at) implements Term {}
@@ -50,20 +47,9 @@ public sealed interface Term {
     /** The type has PostgreSQL's internal name, such as {@code int4}, or {@code _int4} for an array of those. */
     record Cast(Term operand, String type, List<Integer> modifiers, int at) implements Term {}
 
-<<<<<<< HEAD
     /** All collations that are taken sort alike. But ORDER BY and GROUP BY must not take the operand for a column of the result. */
     record Collated(Term operand, int at) implements Term {}
 
-    /** A function or an aggregate. The one argument of {@code count(*)} is a {@link Star}. */
-    record Call(String name, List<Term> args, boolean distinct, Term filter, int at) implements Term {
-        Call(String name, List<Term> args, int at) {
-            this(name, args, false, null, at);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** A function or an aggregate. The one argument of {@code count(*)} is a {@link Star}. */
-    record Call(String name, List<Term> args, boolean distinct, Term filter, int at) implements Term {
-        Call(String name, List<Term> args, int at) {
-            this(name, args, false, null, at);
-=======
     /**
      * A function or an aggregate. The one argument of {@code count(*)} is a {@link Star}.
      *
@@ -81,7 +67,6 @@ public sealed interface Term {
             implements Term {
         public Call(String name, List<Term> args, int at) {
             this(name, args, false, List.of(), false, null, null, at);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 

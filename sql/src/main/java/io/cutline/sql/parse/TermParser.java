@@ -188,64 +188,6 @@ final class TermParser {
         if (tokens.accept(":")) {
             places.add(tokens.sees("]") ? new Term.Numeral(String.valueOf(Integer.MAX_VALUE), at) : term());
         }
-<<<<<<< HEAD
-        return Term.Unsupported.array(List.of(array, index), at);
-    }
-
-    /** {@code name = ANY (current_schemas(implicit))}, which needs no array since the search path is fixed. */
-    private static Term inSearchPath(Term name, Term implicit, int at) {
-        Term isPublic = new Term.Infix("=", name, new Term.Text("public", at), at);
-        Term isCatalog = new Term.Infix("=", name, new Term.Text("pg_catalog", at), at);
-        return new Term.Logic(Op.OR, List.of(isPublic, new Term.Logic(Op.AND, List.of(implicit, isCatalog), at)), at);
-    }
-
-    /** There are no arrays, but one that is spelled out is only a list. */
-    private Term quantified(Term left, String symbol, boolean all, int at) {
-        if (tokens.seesSubquery()) {
-            return new Term.Quantified(left, symbol, all, subquery.get(), at);
-        } else if (!symbol.equals(all ? "<>" : "=") || !tokens.accept("(", "array", "[")) {
-            int arrayAt = tokens.at();
-            Term array = tokens.inParentheses(this::term);
-            return !all
-                            && symbol.equals("=")
-                            && array instanceof Term.Call call
-                            && call.name().equals("current_schemas")
-                            && call.args().size() == 1
-                    ? inSearchPath(left, call.args().getFirst(), at)
-                    : Term.Unsupported.array(List.of(left, array), arrayAt);
-        }
-        tokens.refuse("an array of arrays", "[");
-        tokens.refuse("an empty array", "]");
-        Term in = new Term.InArray(left, tokens.list(this::term), at);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return Term.Unsupported.array(List.of(array, index), at);
-    }
-
-    /** {@code name = ANY (current_schemas(implicit))}, which needs no array since the search path is fixed. */
-    private static Term inSearchPath(Term name, Term implicit, int at) {
-        Term isPublic = new Term.Infix("=", name, new Term.Text("public", at), at);
-        Term isCatalog = new Term.Infix("=", name, new Term.Text("pg_catalog", at), at);
-        return new Term.Logic(Op.OR, List.of(isPublic, new Term.Logic(Op.AND, List.of(implicit, isCatalog), at)), at);
-    }
-
-    /** There are no arrays, but one that is spelled out is only a list. */
-    private Term quantified(Term left, String symbol, boolean all, int at) {
-        if (tokens.seesSubquery()) {
-            return new Term.Quantified(left, symbol, all, subquery.get(), at);
-        } else if (!symbol.equals(all ? "<>" : "=") || !tokens.accept("(", "array", "[")) {
-            int arrayAt = tokens.at();
-            Term array = tokens.inParentheses(this::term);
-            return !all
-                            && symbol.equals("=")
-                            && array instanceof Term.Call call
-                            && call.name().equals("current_schemas")
-                            && call.args().size() == 1
-                    ? inSearchPath(left, call.args().getFirst(), at)
-                    : Term.Unsupported.array(List.of(left, array), arrayAt);
-        }
-        Term in = new Term.In(left, tokens.list(this::term), at);
-=======
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         tokens.expect("]");
         tokens.refuse("an array of more than one dimension", "[");
         return new Term.Subscript(array, places, at);

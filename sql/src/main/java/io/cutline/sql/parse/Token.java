@@ -37,7 +37,6 @@ public record Token(Kind kind, String text, int at) {
         return (kind == Kind.WORD || kind == Kind.SYMBOL) && keywords.contains(text);
     }
 
-<<<<<<< HEAD
     /** This parameter with its declared type, which thus reaches the binder and the key of its plan. */
     public Token declared(Declared type) {
         return type == Declared.PLAIN ? this : new Token(kind, digits() + ":" + type.name(), at);
@@ -59,12 +58,7 @@ public record Token(Kind kind, String text, int at) {
         return colon < 0 ? text : text.substring(0, colon);
     }
 
-    /** A statement for people to read: on one line, without comments, and cut short after about this many characters. */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** A statement for people to read: on one line, without comments, and cut short after about this many characters. */
-=======
     /** A statement for people to read: on one line, without comments or passwords, and cut short after about this many characters. */
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     public static String spell(List<Token> tokens, int mostCharacters) {
         StringBuilder text = new StringBuilder();
         int end = tokens.getFirst().at();

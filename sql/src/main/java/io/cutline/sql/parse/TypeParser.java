@@ -73,12 +73,6 @@ final class TypeParser {
             name = !modifiers.isEmpty() && modifiers.getFirst() <= 24 ? "float4" : "float8";
             modifiers = List.of();
         }
-<<<<<<< HEAD
-        tokens.refuse("an array", "[");
-        tokens.refuse("an array", "array");
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        tokens.refuse("an array", "[");
-=======
         if (tokens.accept("array") || tokens.sees("[")) {
             name = "_" + name;
         }
@@ -89,7 +83,6 @@ final class TypeParser {
             }
             tokens.expect("]");
         }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return new Term.Cast(operand, name, modifiers, at);
     }
 

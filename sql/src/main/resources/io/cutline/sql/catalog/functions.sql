@@ -9,10 +9,13 @@ FUNCTION pg_my_temp_schema() AS SELECT 0::oid;
 FUNCTION pg_is_other_temp_schema(schema1) AS SELECT false;
 FUNCTION pg_advisory_unlock_all() AS SELECT ''::text;
 FUNCTION pg_client_encoding() AS SELECT 'UTF8'::text;
-FUNCTION pg_encoding_to_char(encoding1) AS SELECT CASE WHEN encoding1 = 6 THEN 'UTF8' END;
+FUNCTION pg_encoding_to_char(encoding1) AS
+SELECT CASE WHEN encoding1 = 6 THEN 'UTF8' WHEN encoding1 <> 6 THEN cutline_private.unsupported('another encoding than UTF8') END;
 FUNCTION current_schemas(implicit1) AS
 SELECT CASE WHEN implicit1 THEN '{pg_catalog,public}'::text[] WHEN NOT implicit1 THEN '{public}'::text[] END;
-FUNCTION pg_get_userbyid(role1) AS SELECT CASE role1 WHEN 10 THEN 'cutline' WHEN 16000 THEN current_user END;
+FUNCTION pg_get_userbyid(role1) AS
+SELECT CASE WHEN role1 = 10 THEN 'cutline' WHEN role1 = 16000 THEN current_user
+            WHEN role1 IS NOT NULL THEN cutline_private.unsupported('the name of another role') END;
 
 -- Names.
 
@@ -48,25 +51,75 @@ SELECT CASE WHEN name1 ~ '^\s*("([^"]|"")+"|[^\s".0-9$][^\s".]*)(\s*\.\s*("([^"]
 
 -- A cast to regclass calls to_regclass, and one from it regclassout. An index hides a catalog table, and has a higher oid.
 
+-- What is not in quotes is read in lower case. No object's name has a capital.
+FUNCTION object_name(name1) AS
+SELECT CASE WHEN name1 !~ '^([^"]*"[^"]*")*[^"]*"[^"]*[A-Z]' THEN replace(lower(btrim(name1)), '"', '') END;
+FUNCTION is_keyword(name1) AS SELECT name1 = ANY (reserved_words());
+
+-- Only the usual spellings are read. What PostgreSQL has and Cutline lacks is refused, since there it would be found.
+
 FUNCTION to_regclass(name1) AS
-SELECT (SELECT max(oid) FROM cutline_private.relations
-        WHERE CASE WHEN strpos(name1, '"') > 0 THEN replace(name1, '"', '') ELSE lower(name1) END
-              IN (CASE WHEN nspname <> 'information_schema' THEN relname END, nspname || '.' || relname,
-                  'cutline.' || nspname || '.' || relname))::oid;
+SELECT CASE WHEN name1 !~ '^ *((cutline\.|"cutline"\.)?("[a-z_]+"|[A-Za-z_]+)\.)?("[^"]+"|[^[:space:]".]+) *$'
+            THEN cutline_private.unsupported('this spelling of a regclass')
+            ELSE coalesce((SELECT max(oid) FROM cutline_private.relations
+                           WHERE CASE WHEN name1 ~ '^ *("[^"]+"|[^".]+) *$'
+                                      THEN object_name(name1) = relname AND nspname <> 'information_schema'
+                                      ELSE object_name(name1) IN (nspname || '.' || relname, 'cutline.' || nspname || '.' || relname) END),
+                          CASE WHEN object_name(name1) ~ '^(pg_|information_schema\.|cutline\.)' AND object_name(name1) !~ '^cutline\.public\.'
+                               THEN cutline_private.unsupported('this part of the system catalog as a regclass')::int END) END::oid;
 FUNCTION regclassout(oid1) AS
-SELECT coalesce((SELECT quote_ident(relname) FROM cutline_private.relations WHERE oid = oid1), oid1::text);
+SELECT coalesce((SELECT CASE nspname WHEN 'information_schema' THEN 'information_schema.' ELSE '' END || quote_ident(relname)
+                 FROM cutline_private.relations WHERE oid = oid1),
+                unnamed_object(oid1));
+
+FUNCTION known_type(name1) AS
+SELECT (SELECT min(CASE WHEN btrim(name1) LIKE '%[]' THEN array_oid ELSE oid END) FROM cutline_private.type_names
+        WHERE spelling = bare_type(name1) AND NOT (keyword AND name1 ~ '[".]'));
+FUNCTION bare_type(name1) AS SELECT replace(replace(object_name(name1), 'pg_catalog.', ''), '[]', '');
+FUNCTION is_other_type(name1) AS
+SELECT name1 ~ ('^_?(aclitem|any.*|bit|box|bytea|char|cidr?|circle|cstring|.*_handler|inet|.+vector|.*range|internal|'
+    || 'json(b|path)?|line|lseg|macaddr8?|money|path|pg_.*|point|polygon|record|refcursor|reg.*|tid|time(tz)?|'
+    || '(event_)?trigger|tsquery|txid_snapshot|unknown|uuid|varbit|void|xid8?|xml)$');
 FUNCTION to_regtype(name1) AS
-SELECT (SELECT min(CASE WHEN name1 LIKE '%[]' THEN array_oid ELSE oid END) FROM cutline_private.type_names
-        WHERE spelling = replace(replace(replace(lower(name1), '"', ''), 'pg_catalog.', ''), '[]', ''))::oid;
-FUNCTION regtypeout(oid1) AS SELECT coalesce(nullif(format_type(oid1, NULL), '???'), nullif(oid1, 0)::text, CASE WHEN oid1 = 0 THEN '-' END);
-FUNCTION to_regnamespace(name1) AS SELECT (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = replace(name1, '"', ''));
+SELECT CASE WHEN name1 !~* '^ *((pg_catalog|"pg_catalog"|public)\.)?("\w+"|[a-z_][a-z0-9_ ]*)(\[\])* *$'
+            THEN cutline_private.unsupported('this spelling of a regtype')
+            ELSE coalesce(known_type(name1),
+                          CASE WHEN bare_type(name1) LIKE '% %' OR is_keyword(bare_type(name1)) OR is_other_type(bare_type(name1))
+                                    OR replace(ltrim(bare_type(name1), '_'), 'public.', '') IN (SELECT index_name FROM cutline.indices)
+                               THEN cutline_private.unsupported('this type as a regtype')::int END) END::oid;
+FUNCTION regtypeout(oid1) AS
+SELECT coalesce((SELECT data_type FROM cutline_private.types_and_arrays WHERE oid = oid1),
+                (SELECT typname FROM cutline_private.unlisted_types WHERE oid = oid1), unnamed_object(oid1));
+
+FUNCTION to_regnamespace(name1) AS
+SELECT CASE WHEN name1 !~ '^ *("[^"]+"|[^[:space:]".]+) *$' OR object_name(name1) = 'pg_toast'
+            THEN cutline_private.unsupported('this spelling of a regnamespace')
+            ELSE (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = object_name(name1)) END;
 FUNCTION regnamespaceout(oid1) AS
-SELECT coalesce((SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = oid1), oid1::text);
-FUNCTION to_regrole(name1) AS SELECT (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = replace(name1, '"', ''));
-FUNCTION regroleout(oid1) AS SELECT coalesce(quote_ident(pg_get_userbyid(oid1)), oid1::text);
+SELECT coalesce((SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = oid1), unnamed_object(oid1));
+
+FUNCTION to_regrole(name1) AS SELECT (SELECT oid FROM pg_catalog.pg_roles WHERE ARRAY[rolname] = parse_ident(name1));
+FUNCTION regroleout(oid1) AS
+SELECT coalesce((SELECT quote_ident(rolname) FROM pg_catalog.pg_roles WHERE oid = oid1), unnamed_object(oid1));
+
+FUNCTION in_other_schema(name1) AS
+SELECT CASE WHEN name1 ~ '^ *("\w+"|\w+)\.' AND object_name(name1) !~ '^(public|pg_catalog)\.'
+            THEN cutline_private.unsupported('an object of this schema')::int END;
+
+-- The oids below 16384 are those of PostgreSQL's own objects.
+FUNCTION unnamed_object(oid1) AS
+SELECT CASE WHEN oid1 = 0 THEN '-' WHEN oid1 < 16384 THEN cutline_private.unsupported('the name of this object') ELSE oid1::text END;
+FUNCTION numbered_object(text1) AS
+SELECT CASE WHEN text1 = '-' THEN 0 WHEN text1::numeric > 2147483647 THEN cutline_private.unsupported('an object above 2147483647')
+            ELSE text1::int END;
+
 FUNCTION format_type(type1, modifier2) AS
-SELECT CASE WHEN type1 IS NOT NULL
-            THEN coalesce((SELECT data_type FROM cutline_private.types_and_arrays WHERE oid = type1), '???') END;
+SELECT CASE WHEN type1 IS NULL THEN NULL
+            WHEN modifier2 >= 0 THEN cutline_private.unsupported('format_type with a modifier')
+            WHEN modifier2 < 0 AND type1 = 1042 THEN 'bpchar'
+            WHEN modifier2 < 0 AND type1 = 1014 THEN 'bpchar[]'
+            WHEN type1 >= 16384 THEN '???'
+            ELSE regtypeout(type1) END;
 
 FUNCTION nameconcatoid(name1, oid2) AS SELECT name1 || '_' || oid2;
 FUNCTION information_schema._pg_char_max_length(type1, modifier2) AS
@@ -83,9 +136,11 @@ SELECT cutline_private.unmodified(modifier2, (SELECT scale FROM cutline_private.
 FUNCTION information_schema._pg_datetime_precision(type1, modifier2) AS
 SELECT cutline_private.unmodified(modifier2, CASE WHEN type1 = 1082 THEN 0 WHEN type1 IN (1114, 1184, 1186) THEN 6 END);
 
--- pg_proc lists no built-in function, so a regproc is its function's name.
+-- pg_proc lists no built-in function, so a regproc is its function's name, and only the types' own functions are known.
 
-FUNCTION regprocin(name1) AS SELECT replace(name1, 'pg_catalog.', '');
+FUNCTION regprocin(name1) AS
+SELECT CASE WHEN name1 !~ '^(pg_catalog\.)?((bool|int[248]|text|float[48]|name|oid|bpchar|varchar)|(array|date|timestamp(tz)?|interval|numeric|json)_)(in|out|recv|send)$'
+            THEN cutline_private.unsupported('this regproc') ELSE replace(name1, 'pg_catalog.', '') END;
 
 -- Whatever the catalog shows may be read, and SQL can do no more. It cannot say what another user may do.
 
@@ -112,8 +167,9 @@ SELECT cutline_private.of_user(user1, has_database_privilege(object2, wanted3));
 FUNCTION has_column_privilege(user1, table2, column3, wanted4) AS SELECT has_table_privilege(user1, table2, wanted4);
 FUNCTION pg_has_role(role1, wanted2) AS
 SELECT role1::text IN (current_user, CASE WHEN current_user = 'cutline' THEN '10' ELSE '16000' END);
-FUNCTION pg_table_is_visible(object1) AS SELECT true;
-FUNCTION pg_type_is_visible(object1) AS SELECT true;
+FUNCTION pg_table_is_visible(table1) AS
+SELECT (SELECT bool_or(nspname <> 'information_schema') FROM cutline_private.relations WHERE oid = table1);
+FUNCTION pg_type_is_visible(type1) AS SELECT CASE WHEN format_type(type1, NULL) NOT IN ('-', '???') THEN true END;
 FUNCTION pg_function_is_visible(object1) AS SELECT true;
 FUNCTION pg_collation_is_visible(object1) AS SELECT true;
 FUNCTION pg_relation_is_publishable(table1) AS SELECT false;

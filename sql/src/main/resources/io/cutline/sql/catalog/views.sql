@@ -66,11 +66,19 @@ UNION ALL
 SELECT array_oid, '_' || typname, data_type || '[]', 'array_in', -1, 'A', collation_oid, oid, 0, NULL, NULL
 FROM cutline_private.types;
 
+-- No column has one of these, but pg_typeof may give it.
+VIEW cutline_private.unlisted_types AS
+SELECT * FROM (VALUES (705, 'unknown'), (2205, 'regclass'), (2206, 'regtype'), (4089, 'regnamespace'), (4096, 'regrole'))
+    AS t (oid, typname);
+
+-- A spelling that is a keyword means the type only without quotes and without a schema.
 VIEW cutline_private.type_names AS
-SELECT typname AS spelling, oid, array_oid FROM cutline_private.types
-UNION SELECT data_type, oid, array_oid FROM cutline_private.types
-UNION SELECT '_' || typname, array_oid, NULL FROM cutline_private.types
-UNION VALUES ('int', 23, 1007), ('float', 701, 1022), ('decimal', 1700, 1231), ('dec', 1700, 1231), ('char', 1042, 1014);
+SELECT typname AS spelling, oid, array_oid, false AS keyword FROM cutline_private.types
+UNION ALL SELECT data_type, oid, array_oid, true FROM cutline_private.types
+UNION ALL SELECT '_' || typname, array_oid, NULL, false FROM cutline_private.types
+UNION ALL SELECT typname, oid, NULL, false FROM cutline_private.unlisted_types
+UNION ALL VALUES ('int', 23, 1007, true), ('float', 701, 1022, true), ('decimal', 1700, 1231, true),
+                 ('dec', 1700, 1231, true), ('char', 1042, 1014, true);
 
 VIEW pg_catalog.pg_type AS
 SELECT oid, typname, 11 AS typnamespace, 10 AS typowner, bytes AS typlen, bytes BETWEEN 1 AND 8 AS typbyval, 'b' AS typtype,

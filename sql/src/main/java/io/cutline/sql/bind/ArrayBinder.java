@@ -1,0 +1,102 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.SqlArray;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.typing.Typing;
+import io.cutline.core.expr.value.TextFormat;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.algebra.Node;
+import io.cutline.plan.algebra.Subquery;
+import io.cutline.plan.algebra.Workspace;
+import io.cutline.sql.bind.Names.Field;
+import io.cutline.sql.parse.SqlException;
+import io.cutline.sql.parse.Term;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Binds the terms that make an array, or compare a value with its elements. */
+final class ArrayBinder {
+    private final Binder binder;
+    private final Typing typing;
+    private final TermBinder terms;
+
+    ArrayBinder(Binder binder, TermBinder terms) {
+        this.binder = binder;
+        this.typing = binder.typing();
+        this.terms = terms;
+    }
+
+    Expr of(List<Term> items) {
+        return typing.array(terms.alike(items));
+    }
+
+    /** The query's order becomes the aggregate's own, since a correlated subquery is not run in order. */
+    Expr of(Output output) {
+        if (output.names().size() != 1) {
+            throw ErrorCode.SYNTAX_ERROR.error("subquery must return only one column");
+        }
+        Workspace workspace = binder.workspace();
+        Node.Project selected = (Node.Project) output.rows();
+        List<SortKey> keys =
+                selected.input() instanceof Node.Sort sort && sort.partition().isEmpty() ? sort.keys() : List.of();
+        List<Expr> args = new ArrayList<>(selected.values());
+        List<SortKey> order = Lists.map(keys, key -> key.moved(variable -> {
+            args.add(Lists.filter(selected.input().columns(), column -> column.index() == variable).getFirst());
+            return args.size() - 1;
+        }));
+        Grouping all = new Grouping(binder, Names.NONE);
+        Expr array = all.measure(OrderedAggregates.gathering(args, order), false, null);
+        Expr gathered = workspace.standIn(new Subquery.Scalar(workspace.project(all.aggregate(selected.input()), List.of(array)), 0));
+        return Exprs.call(Op.COALESCE, array.type(), gathered, typing.array(List.of(), array.type()));
+    }
+
+    /** A comparison holds for ALL elements unless its opposite holds for ANY. */
+    Expr elementwise(Term.Elementwise test) {
+        String symbol = test.symbol();
+        if (!TermBinder.OPPOSITES.containsKey(symbol) && !symbol.matches("!?~~?\\*?")) {
+            throw SqlException.unsupported(symbol + " with ANY or ALL", test.at());
+        }
+        String opposite = TermBinder.OPPOSITES.getOrDefault(symbol, symbol.startsWith("!") ? symbol.substring(1) : "!" + symbol);
+        Field left = terms.field(test.left());
+        Field array = terms.field(test.array());
+        Field element = array.with(binder.workspace().fresh(array.value().type().scalar()));
+        // A pattern is matched against the padding too.
+        Expr value = symbol.contains("~") ? left.value() : new Conversions(binder).compared(left, element);
+        Expr any = typing.any(test.all() ? opposite : symbol, binder.catalog().beside(array.object(), left.with(value)), array.value());
+        return test.all() ? Exprs.not(any) : any;
+    }
+
+    /** A cast to the type of an array. Over {@code ARRAY[...]} it applies to each item. */
+    Expr cast(Term.Cast cast) {
+        String element = cast.type().substring(1);
+        boolean objects = terms.objectOf(cast).isObject();
+        Type type = objects ? Type.OID_ARRAY : Typing.type(cast.type());
+        if (type == Type.TEXT_ARRAY && !element.equals("text")) {
+            binder.noteOtherText();
+        }
+        Term operand = objects && cast.operand() instanceof Term.Text names ? spelledOut(names) : cast.operand();
+        if (operand instanceof Term.Array array) {
+            return typing.array(
+                    Lists.map(array.items(), item -> terms.cast(new Term.Cast(item, element, cast.modifiers(), cast.at()))), type);
+        } else if (objects) {
+            // Each name in it would be a subquery.
+            return terms.unsupported(new Term.Unsupported(
+                    "a cast of a column to " + element + "[] is not supported", List.of(operand), cast.at()));
+        }
+        return typing.cast(type == Type.TEXT_ARRAY ? terms.named(operand) : terms.converted(operand), cast.type(), cast.modifiers());
+    }
+
+    private static Term.Array spelledOut(Term.Text names) {
+        int at = names.at();
+        return new Term.Array(
+                ((SqlArray) TextFormat.parse(Type.TEXT_ARRAY, names.value())).stream()
+                        .<Term>map(name -> name == null ? new Term.Null(at) : new Term.Text((String) name, at))
+                        .toList(),
+                at);
+    }
+}
