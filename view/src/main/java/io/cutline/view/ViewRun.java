@@ -97,7 +97,8 @@ final class ViewRun implements Execution {
     private Optional<ViewRequest.Run> lastRun(int hash) {
         return engine.settings.eager()
                 ? engine.sightings.last(hash)
-                : engine.sightings.lastIfWorthAView(hash, Numbers.writes(query), engine.host.scheduler().nanoTime());
+                : engine.sightings.lastIfWorthAView(
+                        hash, Numbers.writes(query), engine.host.scheduler().nanoTime());
     }
 
     private void tryToReuse(BoundQuery bound, ViewRequest.Run last, Transit transit) {

@@ -15,6 +15,9 @@ public interface TextDictionary {
     /** As {@link String#hashCode} gives it. */
     int hash(int code);
 
+    /** As {@code SeededHash} gives it for the text. */
+    long seededHash(int code);
+
     /** Each string's code, or {@link #NONE}. None of them is null. */
     int[] findEach(Object[] wanted);
 }

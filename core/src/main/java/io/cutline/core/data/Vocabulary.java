@@ -1,5 +1,6 @@
 package io.cutline.core.data;
 
+import io.cutline.core.expr.value.SeededHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -55,6 +56,11 @@ final class Vocabulary implements TextDictionary {
     @Override
     public int hash(int code) {
         return values.get(code).hashCode();
+    }
+
+    @Override
+    public long seededHash(int code) {
+        return SeededHash.of(values.get(code));
     }
 
     @Override

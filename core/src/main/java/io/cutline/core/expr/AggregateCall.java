@@ -98,12 +98,15 @@ public record AggregateCall(
         REGR_R2
     }
 
-    /** Whether its result may depend on the order in which rows arrive, by more than which of two equal values it shows. */
-    public boolean dependsOnOrder() {
+    /** Whether it gives the very same result in whatever order the rows arrive. */
+    public boolean isRepeatable() {
         return switch (kind) {
-            case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, ANY_VALUE -> false;
-            case ARRAY_AGG -> true;
-            default -> type == Type.DOUBLE || type == Type.REAL;
+            // Any value is asked for only where a second row is an error.
+            case COUNT, BOOL_AND, BOOL_OR, ANY_VALUE -> true;
+            case MIN, MAX -> !type.hasSpellings();
+            case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
+                type != Type.DOUBLE && type != Type.REAL && !(distinct && type.hasSpellings());
+            case ARRAY_AGG, COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 -> false;
         };
     }
 }

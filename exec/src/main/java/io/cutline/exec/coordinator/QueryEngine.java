@@ -38,7 +38,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** A node's join engine: the coordinator of its own queries, and a worker for every node's. */
@@ -89,11 +88,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 host.shards(), host.store(), translator, host.scheduler(), accounts, cpu, settings.pageBytes());
         worker.serve(host.transport());
         admission = new Admission(
-                host.transport().self(),
-                settings.cores(),
-                host.scheduler(),
-                cpu::delay,
-                ColdStart.ofFreshNode());
+                host.transport().self(), settings.cores(), host.scheduler(), cpu::delay, ColdStart.ofFreshNode());
         host.scheduler()
                 .repeat(
                         COUNT_COORDINATORS_EVERY,

@@ -177,24 +177,24 @@ final class QueryRun extends BufferedExecution {
         }
 
         private void planAndRun() {
-                control.checkpoint();
-                Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
-                PipelineRunner last = null;
-                for (PhysicalPlan next = planner.apply(subqueries); ; ) {
-                    PipelineRunner runner = runnerFor(next);
-                    if (last != null) {
-                        runner.adopt(last);
-                    }
-                    last = runner;
-                    subqueries.replanner().ifPresent(replanner -> runner.reportTo(changingPlans(replanner)));
-                    explain(subqueries, next);
-                    try {
-                        runner.run(next.answer(), this::answer);
-                        return;
-                    } catch (PlanChanged _) {
-                        next = subqueries.replanner().orElseThrow().current();
-                    }
+            control.checkpoint();
+            Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
+            PipelineRunner last = null;
+            for (PhysicalPlan next = planner.apply(subqueries); ; ) {
+                PipelineRunner runner = runnerFor(next);
+                if (last != null) {
+                    runner.adopt(last);
                 }
+                last = runner;
+                subqueries.replanner().ifPresent(replanner -> runner.reportTo(changingPlans(replanner)));
+                explain(subqueries, next);
+                try {
+                    runner.run(next.answer(), this::answer);
+                    return;
+                } catch (PlanChanged _) {
+                    next = subqueries.replanner().orElseThrow().current();
+                }
+            }
         }
 
         private PipelineRunner.Observer changingPlans(Replanner replanner) {

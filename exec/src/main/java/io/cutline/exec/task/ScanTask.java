@@ -249,15 +249,15 @@ final class ScanTask {
     }
 
     private void takeSlices(boolean helper) {
-            for (ShardBatch slice = take(); slice != null; slice = take()) {
-                boolean triesProjection = ordered && projected && !slice.isMidway();
-                if (!read(slice, ordered && !triesProjection)) {
-                    read(slice, true);
-                }
-                if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
-                    callHelpers();
-                }
+        for (ShardBatch slice = take(); slice != null; slice = take()) {
+            boolean triesProjection = ordered && projected && !slice.isMidway();
+            if (!read(slice, ordered && !triesProjection)) {
+                read(slice, true);
             }
+            if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
+                callHelpers();
+            }
+        }
     }
 
     /** False if it overflowed, and should be read in order instead. */

@@ -8,8 +8,6 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
-import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.QueueDelay;
@@ -24,7 +22,6 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.core.wire.Codec;
-import io.cutline.exec.admission.Admission;
 import io.cutline.exec.keys.Translator;
 import io.cutline.exec.task.KeyLists;
 import io.cutline.exec.task.Packed;
@@ -175,7 +172,8 @@ final class SimulatedScans {
 
     private ExchangeManager startExchanges(SimNode node) {
         Translator translator = keys.map(known -> known.start(node)).orElseGet(() -> translator(node));
-        var exchanges = new ExchangeManager(new PeerHealth(node, node), node, catalog, branching, translator, (_, _) -> {});
+        var exchanges =
+                new ExchangeManager(new PeerHealth(node, node), node, catalog, branching, translator, (_, _) -> {});
         dispatchers.put(node.self(), exchanges);
         return exchanges;
     }
@@ -357,8 +355,7 @@ final class SimulatedScans {
                 sim.nowNanos());
     }
 
-    private void read(
-            SimNode coordinator, Exchange<Packed> exchange, List<Long> rows, long startNanos) {
+    private void read(SimNode coordinator, Exchange<Packed> exchange, List<Long> rows, long startNanos) {
         exchange.next().whenComplete((page, failure) -> {
             if (failure == null && page.isPresent()) {
                 for (Batch batch : page.get().unpack(ScanReply.Rows.class).batches()) {
@@ -367,8 +364,7 @@ final class SimulatedScans {
                 }
                 // A reader that is slow lets pages pile up, and holds back new requests.
                 coordinator.schedule(
-                        Duration.ofMillis(fickle() ? 30 : 0),
-                        () -> read(coordinator, exchange, rows, startNanos));
+                        Duration.ofMillis(fickle() ? 30 : 0), () -> read(coordinator, exchange, rows, startNanos));
             } else {
                 exchange.close();
                 results.add(new Result(

@@ -89,22 +89,9 @@ public sealed interface Node {
             case Sort sort -> !sort.dropsRows();
             case Aggregate aggregate ->
                 aggregate.groupBy().stream().noneMatch(key -> key.type().hasSpellings())
-                        && aggregate.calls().stream().allMatch(Node::isRepeatable);
+                        && aggregate.calls().stream().allMatch(AggregateCall::isRepeatable);
             case Window _, Recursive _ -> false;
             case Scan _, Values _, Filter _, Project _, Join _, Gate _, Union _, Expand _, WorkTable _ -> true;
-        };
-    }
-
-    private static boolean isRepeatable(AggregateCall call) {
-        return switch (call.kind()) {
-            // Any value is asked for only where a second row is an error.
-            case COUNT, BOOL_AND, BOOL_OR, ANY_VALUE -> true;
-            case MIN, MAX -> !call.type().hasSpellings();
-            case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
-                call.type() != Type.DOUBLE
-                        && call.type() != Type.REAL
-                        && !(call.distinct() && call.type().hasSpellings());
-            case ARRAY_AGG, COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 -> false;
         };
     }
 

@@ -88,7 +88,10 @@ public final class Terms {
     }
 
     private static boolean isRegexSymbol(Expr symbol) {
-        return symbol instanceof Expr.Literal literal && literal.value() instanceof String text && text.contains("~") && !text.contains("~~");
+        return symbol instanceof Expr.Literal literal
+                && literal.value() instanceof String text
+                && text.contains("~")
+                && !text.contains("~~");
     }
 
     private static boolean isFragileCast(Type from, Type to) {

@@ -105,7 +105,9 @@ public final class PlanSize {
             case Plan.Window window ->
                 add(
                         window.input(),
-                        window.partition().size() + window.order().size() + NODES_PER_WINDOW_CALL * window.calls().size(),
+                        window.partition().size()
+                                + window.order().size()
+                                + NODES_PER_WINDOW_CALL * window.calls().size(),
                         window.cutoff().map(Plan.Window.Cutoff::most).stream().toList());
             case Plan.Recursive recursive -> {
                 add(recursive.seed());

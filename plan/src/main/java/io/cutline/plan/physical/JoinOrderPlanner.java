@@ -110,8 +110,9 @@ final class JoinOrderPlanner {
         boolean onText = Math.min(left.rows(), right.rows()) > Costs.MANY_TEXT_KEYS
                 && join.keys().size() == 1
                 && join.left().types().get(join.keys().getFirst().left()) == Type.TEXT;
-        boolean leftBuilds = !join.isGate() && Costs.ofTable(left.rows(), onText, left.documents() > right.documents())
-                < Costs.ofTable(right.rows(), onText, right.documents() > left.documents());
+        boolean leftBuilds = !join.isGate()
+                && Costs.ofTable(left.rows(), onText, left.documents() > right.documents())
+                        < Costs.ofTable(right.rows(), onText, right.documents() > left.documents());
         return new Sides(left, right, leftBuilds, List.of(leftBuilds ? join.left() : join.right()));
     }
 }

@@ -118,7 +118,7 @@ final class Alternatives {
             case Plan.Project project -> mayBeCopied(project.input());
             // Of equal values that are spelled differently, each copy might keep another.
             case Plan.Aggregate aggregate ->
-                aggregate.calls().stream().noneMatch(AggregateCall::dependsOnOrder)
+                aggregate.calls().stream().allMatch(AggregateCall::isRepeatable)
                         && aggregate.types().stream().noneMatch(Type::hasSpellings)
                         && mayBeCopied(aggregate.input());
             case Plan.Join join -> join.kind() != Kind.ANTI && mayBeCopied(join.left()) && mayBeCopied(join.right());

@@ -175,7 +175,8 @@ final class PredicatePushdown {
     private static Input joinOf(Kind kind, Input left, Input right, List<Expr> on) {
         BitSet both = (BitSet) left.variables().clone();
         both.or(right.variables());
-        return new Input(both, left.isDomain() || right.isDomain(), conditions -> join(kind, left, right, on, conditions));
+        return new Input(
+                both, left.isDomain() || right.isDomain(), conditions -> join(kind, left, right, on, conditions));
     }
 
     /**

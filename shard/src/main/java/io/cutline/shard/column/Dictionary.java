@@ -190,6 +190,11 @@ public final class Dictionary implements TextDictionary {
         return hashes[code];
     }
 
+    @Override
+    public long seededHash(int code) {
+        return values.seededHash(code);
+    }
+
     /**
      * Each value's code, or {@link #NONE}. Each step of a look-up misses the CPU's cache, so each is taken for
      * many values in a loop of its own, where the misses overlap.

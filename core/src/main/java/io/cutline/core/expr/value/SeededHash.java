@@ -1,8 +1,10 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.data.CodedText;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.TextDictionary;
 import io.cutline.core.data.Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -80,6 +82,24 @@ public final class SeededHash {
     /** The hash of a row, from that of its earlier columns, which is 0 for none, and that of the next. */
     public static long then(long earlier, long next) {
         return Values.mix(earlier) + next;
+    }
+
+    /** As {@link #then} with {@link #of(Vector, int)}, for each row. Coded text is not spelled out. */
+    public static void thenEach(long[] earlier, Vector next) {
+        if (ObjectVector.codesOf(next) instanceof CodedText(TextDictionary dictionary, int[] codes, var _)) {
+            for (int row = 0; row < earlier.length; row++) {
+                int code = codes[row];
+                earlier[row] = then(earlier[row], code == TextDictionary.NONE ? NULL : dictionary.seededHash(code));
+            }
+        } else if (next instanceof LongVector(var _, long[] values, boolean[] nulls) && nulls == null) {
+            for (int row = 0; row < earlier.length; row++) {
+                earlier[row] = then(earlier[row], of(values[row]));
+            }
+        } else {
+            for (int row = 0; row < earlier.length; row++) {
+                earlier[row] = then(earlier[row], of(next, row));
+            }
+        }
     }
 
     private static long of(byte[] bytes) {
