@@ -159,7 +159,7 @@ class Run:
     def run(self):
         options = self.options
         sizes = ["--nodes", str(options.nodes), "--base-port", str(options.base_port), "--heap", "1g"]
-        self.cluster(options.upgrade_from or options.build, "start", *sizes)
+        self.cluster(options.build, "start", *sizes)
         try:
             addresses = [node["http"] for node in self.nodes()]
             self.load(addresses[0])
@@ -186,5 +186,4 @@ if __name__ == "__main__":
     parser.add_argument("--term-cap", type=int, default=65_000)
     parser.add_argument("--base-port", type=int, default=11_000)
     parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[2], help="the built checkout to check")
-    parser.add_argument("--upgrade-from", type=Path, help="a built checkout that the nodes run until they are killed")
     sys.exit(0 if Run(parser.parse_args()).run() else 1)

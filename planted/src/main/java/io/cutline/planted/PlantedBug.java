@@ -2,7 +2,6 @@ package io.cutline.planted;
 
 import io.cutline.cluster.data.ApplyResentWrites;
 import io.cutline.cluster.data.SkipLogOnStart;
-import io.cutline.cluster.data.WritePastSeal;
 import io.cutline.cluster.raft.TrustAnyDisk;
 import io.cutline.cluster.recovery.JoinAnyPeer;
 import io.cutline.cut.LatestDoesNotWait;
@@ -28,7 +27,6 @@ public enum PlantedBug {
     SHARE_HELD_CUT(ShareHeldCut.class),
     RARE_CUTS(RareCuts.class),
     SKIP_LOG_ON_START(SkipLogOnStart.class),
-    WRITE_PAST_SEAL(WritePastSeal.class),
     REUSE_UNPATCHED(ReuseUnpatched.class),
     NAMES_SURVIVE_RESTART(NamesSurviveRestart.class),
     NO_FAILOVER(NoFailover.class),

@@ -109,7 +109,6 @@ class LoadTest {
         assertThat(rows("SELECT count(*), count(DISTINCT n) FROM numbers")).hasToString("[[12000,6000]]");
     }
 
-<<<<<<< HEAD
     /** As when the node that creates the index dies, and the others say 503 until its groups have been replaced. */
     @Test
     void theStepsAroundTheRowsAreRepeatedToo() throws IOException {
@@ -189,8 +188,28 @@ class LoadTest {
             other.kill(0);
             assertThat(load("split", file, both).require()).contains("Created split", "1 rows loaded");
         }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
+    @Test
+    void aCorrectedSheetIsNotCountedTwice() throws IOException {
+        String http = cluster.node(0).http();
+        Path first = Files.writeString(dir.resolve("first.csv"), "k,n\na,1\nb,2\nc,3\nd,4\n");
+        Path corrected = Files.writeString(dir.resolve("corrected.csv"), "k,n\na,1\nb,20\nc,3\nd,4\n");
+        load("sheet", first, http).require();
+        assertThat(load("sheet", corrected, http).output()).contains("an earlier edition", "nothing was loaded");
+        load("sheet", Files.writeString(dir.resolve("next.csv"), "k,n\na,1\ne,5\nf,6\n"), http)
+                .require();
+        assertThat(rows("SELECT count(*) FROM sheet")).hasToString("[[7]]");
+        assertThat(load("sheet", corrected, http, "--append").require()).contains("4 rows loaded");
+
+        load("keyed", first, http, "--id", "k").require();
+        load("keyed", corrected, http, "--id", "k", "--replace").require();
+        Path twice = Files.writeString(dir.resolve("twice.csv"), "k,n\na,7\nb,8\na,9\n");
+        assertThat(load("keyed", twice, http, "--id", "k", "--replace").output())
+                .contains("lines 2 and 4");
+        assertThat(rows("SELECT count(*), sum(n)::int FROM keyed")).hasToString("[[4,28]]");
+    }
+
     @Test
     void aGzippedJsonArrayKeepsItsDigits() throws IOException {
         Path file = Files.write(dir.resolve("films.json.gz"), gzip("""
@@ -214,7 +233,7 @@ class LoadTest {
                 var statement = duck.createStatement()) {
             statement.execute("""
                     COPY (SELECT i::int AS n, '2024-01-01' AS code, NULL::double AS nothing, 1.25::decimal(5, 2) AS fare, date '2024-02-29' AS day,
-                                 timestamp '2024-03-31 02:30:00.25' AS local, timestamptz '2024-01-01 01:00+01' AS instant, [1, 2] AS stops,
+                                 timestamp '2024-03-31 02:30:00.25' AS local, timestamptz '2024-10-27 02:30+02' AS instant, [1, 2] AS stops,
                                  {'name': 'x', 'born': date '2000-01-01'} AS driver
                           FROM range(12000) AS r(i)) TO '%s' (FORMAT parquet, ROW_GROUP_SIZE 4096)""".formatted(file));
         }
@@ -227,7 +246,7 @@ class LoadTest {
                         rows(
                                 "SELECT n, code, nothing, fare, day, local, instant, \"driver.name\", \"driver.born\" FROM trips WHERE n = 11999"))
                 .isEqualTo(Json.parse("""
-                [[11999, "2024-01-01", null, 1.25, "2024-02-29T00:00:00Z", "2024-03-31T02:30:00.250Z", "2024-01-01T00:00:00Z", "x", "2000-01-01T00:00:00Z"]]"""));
+                [[11999, "2024-01-01", null, 1.25, "2024-02-29T00:00:00Z", "2024-03-31T02:30:00.250Z", "2024-10-27T00:30:00Z", "x", "2000-01-01T00:00:00Z"]]"""));
     }
 
     @Test
@@ -270,7 +289,6 @@ class LoadTest {
             out.write(text.getBytes(StandardCharsets.UTF_8));
         }
         return bytes.toByteArray();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** Applies the first bulk and hangs up, applies the second and says 503, and refuses the third. */

@@ -2,6 +2,7 @@ package io.cutline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Login;
 import io.cutline.tools.client.RestClient.Response;
 import java.io.IOException;
@@ -13,7 +14,7 @@ class RevokedUserTest {
 
     @Test
     void aNodeThatMissedAnAcknowledgedDeletionDoesNotAdmitTheUser() throws IOException {
-        try (SecuredCluster cluster = new SecuredCluster(3)) {
+        try (SecuredCluster cluster = new SecuredCluster(LocalCluster.ofNodes(3))) {
             Login ana = cluster.user("ana", "'sales': 'write'");
             deleteAnaUnheard(cluster).require();
             leaveAlone(cluster);
@@ -24,7 +25,7 @@ class RevokedUserTest {
 
     @Test
     void aNodeThatIsAGroupsMajorityGoesOnAndSoTheDeletionIsNotAcknowledged() throws IOException {
-        try (SecuredCluster cluster = new SecuredCluster(3)) {
+        try (SecuredCluster cluster = new SecuredCluster(LocalCluster.ofNodes(3))) {
             cluster.user("ana", "");
             Login bob = cluster.user("bob", "'lone': 'write'");
             cluster.send(cluster.admin, "PUT /lone", "{'settings': {'number_of_shards': 3, 'number_of_replicas': 0}}")

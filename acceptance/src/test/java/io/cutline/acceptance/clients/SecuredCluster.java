@@ -23,13 +23,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
-<<<<<<< HEAD
 /** Two nodes unless it is told otherwise, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-/** Two nodes, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
-=======
-/** Nodes, two unless a test says otherwise, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 final class SecuredCluster implements AutoCloseable {
     static final String SECRET = "eyes-only";
 
@@ -54,27 +48,13 @@ final class SecuredCluster implements AutoCloseable {
     }
 
     SecuredCluster() throws IOException {
-<<<<<<< HEAD
-        this(2);
-    }
-
-    SecuredCluster(int size) throws IOException {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
         this(LocalCluster.ofNodes(2));
     }
 
     SecuredCluster(LocalCluster.Builder builder) throws IOException {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         cutline(environment, "security", "--dir=" + folder, "localhost").require();
         http = HttpClient.newBuilder().sslContext(admin.tls()).build();
-<<<<<<< HEAD
-        nodes = LocalCluster.ofNodes(size).heap("512m").environment(environment).start();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        nodes = LocalCluster.ofNodes(2).heap("512m").environment(environment).start();
-=======
         nodes = builder.heap("512m").environment(environment).start();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         for (String index : List.of("sales", "payroll")) {
             send(admin, "PUT /" + index, "{'mappings': {'properties': {'" + index + "_note': {'type': 'keyword'}}}}")
                     .require();

@@ -61,7 +61,6 @@ record HungryStatements(RandomGenerator random) {
         };
     }
 
-<<<<<<< HEAD
     /** What keeps the documents of {@code changing} after their flush: a slow scan, or the projection that look-ups bring about. */
     String nextOnChanges() {
         return pick(
@@ -86,8 +85,8 @@ record HungryStatements(RandomGenerator random) {
                 "SELECT count(DISTINCT (n + 1) * 1e131000) FROM tiny",
                 "SELECT n FROM tiny ORDER BY " + list(90_000, i -> "n + " + i),
                 "SELECT " + "(".repeat(45) + "(n > 0)" + " IN (SELECT true))".repeat(45) + " FROM tiny");
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
     /** One that is costly to read, to compile or to match, or that reads for long what is being written. */
     String nextSlow() {
         String from = " FROM " + pick("tiny", "wide", "huge", "changing", "changing0", "changing1");
@@ -204,7 +203,6 @@ record HungryStatements(RandomGenerator random) {
 
     private String pattern() {
         return pick("''", "'x'", "'(x*)'", "'x*y|x'", "'(x{90}){90}'", "repeat('(x*)', 240)");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private String text(int depth) {

@@ -116,20 +116,6 @@ class HungryTest {
     }
 
     @Test
-<<<<<<< HEAD
-    void aWideDocumentIsReadBackWhole() {
-        String source = "{\"pad\":\"" + "€😀x".repeat(WIDE_CHARACTERS / 8) + "\"}";
-        cluster.rest(0).put("/changing/_doc/read", " " + source + "\n").require();
-        assertThat(IntStream.range(0, NODES))
-                .allMatch(node ->
-                        cluster.rest(node).get("/changing/_doc/read").body().endsWith(":" + source + "}"));
-    }
-
-    @Test
-    void noMixOfStatementsAndDocumentsEndsANode() throws IOException {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    void noMixOfStatementsAndDocumentsEndsANode() {
-=======
     void manyReadsOfOneHugeDocumentAreAnsweredOrRefused() {
         String source = "{\"pad\":\"" + "€😀x".repeat(HUGE_CHARACTERS / 8) + "\"}";
         cluster.rest(0).put("/changing/_doc/read", " " + source + "\n").require();
@@ -175,94 +161,54 @@ class HungryTest {
     }
 
     @Test
-    void noMixOfStatementsAndDocumentsEndsANode() {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    void aWideDocumentIsReadBackWhole() {
+        String source = "{\"pad\":\"" + "€😀x".repeat(WIDE_CHARACTERS / 8) + "\"}";
+        cluster.rest(0).put("/changing/_doc/read", " " + source + "\n").require();
+        assertThat(IntStream.range(0, NODES))
+                .allMatch(node ->
+                        cluster.rest(node).get("/changing/_doc/read").body().endsWith(":" + source + "}"));
+    }
+
+    @Test
+    void noMixOfStatementsAndDocumentsEndsANode() throws IOException {
         long seed = Long.getLong("hungry.seed", 1);
         for (int round = 0; round < Integer.getInteger("hungry.rounds", 8); round++) {
             Random random = new Random(seed * 1_000_003 + round);
             List<String> sent = new ArrayList<>();
             List<CompletableFuture<String>> outcomes = new ArrayList<>();
-            for (int i = 0; i < STATEMENTS_AT_ONCE; i++) {
-                // Copies of one statement peak together, and are answered as repeats.
-                String query = i > 0 && round % 4 == 3 ? sent.getFirst() : new HungryStatements(random).next();
-                int node = random.nextInt(NODES);
-                sent.add(query);
-                outcomes.add(start(() -> outcome(node, query, "2s")));
-            }
-            for (int i = 0; i < 2; i++) {
-<<<<<<< HEAD
-                String bulk = new HungryDocuments(random).nextBulk();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                String bulk = new HungryDocuments(random).nextBulk();
-                RestClient rest = cluster.rest(random.nextInt(NODES));
-=======
-                String bulk = new HungryDocuments(random, "changing").nextBulk();
-                RestClient rest = cluster.rest(random.nextInt(NODES));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
-                sent.add(bulk);
-                outcomes.add(startBulk(random.nextInt(NODES), bulk));
-            }
-<<<<<<< HEAD
-            StringBuilder story = new StringBuilder("seed " + seed + ", round " + round);
-            List<String> ended;
+            startMix(round, random, sent, outcomes);
+            String title = "seed " + seed + ", round " + round;
             try (HungryConnections connections = new HungryConnections()) {
                 if (round % 2 == 1) {
                     startWorkOnChanges(random, sent, outcomes);
                 }
                 if (round % 4 == 1) {
                     int count = Integer.getInteger("hungry.connections", 200);
-                    story.append("\n").append(connections.open(cluster.node(random.nextInt(NODES)), count, random));
+                    title += "\n" + connections.open(cluster.node(random.nextInt(NODES)), count, random);
                 }
-                ended = outcomes.stream().map(CompletableFuture::join).toList();
+                outcomes.forEach(CompletableFuture::join);
             }
-            for (int i = 0; i < sent.size(); i++) {
-                story.append("\n").append(brief(sent.get(i))).append("\n    ").append(brief(ended.get(i)));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            List<String> ended = outcomes.stream().map(CompletableFuture::join).toList();
-            StringBuilder story = new StringBuilder("seed " + seed + ", round " + round);
-            for (int i = 0; i < sent.size(); i++) {
-                story.append("\n").append(brief(sent.get(i))).append("\n    ").append(brief(ended.get(i)));
-=======
-            for (int i = 0; i < MORE_INDICES; i++) {
-                String query = new HungryStatements(random).nextSlow();
-                String bulk = new HungryDocuments(random, "changing" + i).nextBulk();
-                int node = random.nextInt(NODES);
-                RestClient rest = cluster.rest(random.nextInt(NODES));
-                sent.addAll(List.of(query, bulk));
-                outcomes.add(start(() -> outcome(node, query, "2s")));
-                outcomes.add(start(() -> rest.bulk(bulk).status() == 500 ? "a bug" : "ok"));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
-            }
-<<<<<<< HEAD
-            // Prints every round, which is nothing to measure. It is off because a failure prints its own round. Turn
-            // it on to see what led up to one. See journal/bounded-batches.md.
-            if (Boolean.getBoolean("hungry.verbose")) {
-                System.out.println(story);
-            }
-            assertThat(cluster.nodes())
-                    .as("%s", story)
-                    .allMatch(node -> ProcessHandle.of(node.pid()).isPresent());
-            assertThat(ended.stream().map(HungryTest::brief))
-                    .as("%s", story)
-                    .allMatch(each -> each.matches(ACCEPTABLE));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            if (Boolean.getBoolean("hungry.verbose")) {
-                System.out.println(story);
-            }
-            assertThat(cluster.nodes())
-                    .as("%s", story)
-                    .allMatch(node -> ProcessHandle.of(node.pid()).isPresent());
-            assertThat(ended.stream().map(HungryTest::brief))
-                    .as("%s", story)
-                    .allMatch(each -> each.matches(ACCEPTABLE));
-=======
-            judge("seed " + seed + ", round " + round, sent, outcomes);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            judge(title, sent, outcomes);
+        }
+    }
+
+    private static void startMix(
+            int round, Random random, List<String> sent, List<CompletableFuture<String>> outcomes) {
+        for (int i = 0; i < STATEMENTS_AT_ONCE; i++) {
+            // Copies of one statement peak together, and are answered as repeats.
+            String query = i > 0 && round % 4 == 3 ? sent.getFirst() : new HungryStatements(random).next();
+            int node = random.nextInt(NODES);
+            sent.add(query);
+            outcomes.add(start(() -> outcome(node, query, "2s")));
+        }
+        for (int i = 0; i < 2; i++) {
+            String bulk = new HungryDocuments(random, "changing").nextBulk();
+            sent.add(bulk);
+            outcomes.add(startBulk(random.nextInt(NODES), bulk));
         }
     }
 
     @Test
-<<<<<<< HEAD
     void whatTimesOutLeavesNoWorkBehind() {
         Random random = new Random(Long.getLong("hungry.seed", 1));
         for (String query : new HungryStatements(random).endless()) {
@@ -293,14 +239,35 @@ class HungryTest {
             sent.add(query);
             outcomes.add(start(() -> outcome(node, query, "3s")));
         }
-        sent.add(new HungryDocuments(random).nextForFlushes());
+        sent.add(new HungryDocuments(random, "changing").nextForFlushes());
         outcomes.add(startBulk(random.nextInt(NODES), sent.getLast()));
     }
 
     private static CompletableFuture<String> startBulk(int node, String bulk) {
         return start(() -> cluster.rest(node).bulk(bulk).status() == 500 ? "a bug" : "ok");
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
+    @Test
+    void noMixOfSlowStatementsAndWritesToManyIndicesEndsANode() {
+        long seed = Long.getLong("hungry.seed", 1);
+        for (int round = 0; round < Integer.getInteger("hungry.rounds", 8); round++) {
+            Random random = new Random(seed * 1_000_003 + round);
+            List<String> sent = new ArrayList<>();
+            List<CompletableFuture<String>> outcomes = new ArrayList<>();
+            startMix(round, random, sent, outcomes);
+            for (int i = 0; i < MORE_INDICES; i++) {
+                String query = new HungryStatements(random).nextSlow();
+                String bulk = new HungryDocuments(random, "changing" + i).nextBulk();
+                int node = random.nextInt(NODES);
+                sent.addAll(List.of(query, bulk));
+                outcomes.add(start(() -> outcome(node, query, "2s")));
+                outcomes.add(startBulk(random.nextInt(NODES), bulk));
+            }
+            judge("seed " + seed + ", round " + round, sent, outcomes);
+        }
+    }
+
+    @Test
     void noMixOfAnalyticStatementsEndsANode() {
         long seed = Long.getLong("hungry.seed", 1);
         for (int round = 0; round < Integer.getInteger("hungry.rounds", 6); round++) {
@@ -325,6 +292,8 @@ class HungryTest {
         for (int i = 0; i < sent.size(); i++) {
             story.append("\n").append(brief(sent.get(i))).append("\n    ").append(brief(ended.get(i)));
         }
+        // Prints every round, which is nothing to measure. It is off because a failure prints its own round. Turn
+        // it on to see what led up to one. See journal/bounded-batches.md.
         if (Boolean.getBoolean("hungry.verbose")) {
             System.out.println(story);
         }
@@ -332,7 +301,6 @@ class HungryTest {
                 .as("%s", story)
                 .allMatch(node -> ProcessHandle.of(node.pid()).isPresent());
         assertThat(ended.stream().map(HungryTest::brief)).as("%s", story).allMatch(each -> each.matches(ACCEPTABLE));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private static CompletableFuture<String> start(Supplier<String> request) {

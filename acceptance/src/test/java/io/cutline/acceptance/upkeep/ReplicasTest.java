@@ -23,9 +23,9 @@ class ReplicasTest {
             rest.put("/things", """
                     {"settings": {"number_of_shards": 2, "number_of_groups": 1},
                      "mappings": {"properties": {"n": {"type": "long"}}}}""").require();
-            assertThat(rest.put("/things/_settings", "{\"number_of_groups\": 3}")
-                            .status())
-                    .isEqualTo(400);
+            assertThat(rest.put("/things/_settings", "{\"number_of_groups\": 2}")
+                            .body())
+                    .contains("groups do not split");
             assertThat(rest.put("/things/_settings", "{\"number_of_shards\": 3}")
                             .status())
                     .isEqualTo(400);

@@ -79,20 +79,16 @@ public final class BenchCommand implements Callable<Integer> {
             description = "The number_of_groups of some indices, as in orders=20,suppliers=1 (default: auto).")
     Map<String, Integer> groups = new LinkedHashMap<>();
 
-<<<<<<< HEAD
-    /**
-     * This and the next let several runs share one load, which took 137 to 233 s for {@code large}. They are off so
-     * that one command does a whole run, on data that no earlier run has changed. Use them for a series of runs on a
-     * large profile. See journal/real-size.md.
-     */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
     @Option(
             names = "--create-only",
             description = "Stops before the load, which is left to 'bench fill' beside each node.")
     boolean createOnly;
 
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    /**
+     * This and the next let several runs share one load, which took 137 to 233 s for {@code large}. They are off so
+     * that one command does a whole run, on data that no earlier run has changed. Use them for a series of runs on a
+     * large profile. See journal/real-size.md.
+     */
     @Option(names = "--load-only", description = "Stops after the load.")
     boolean loadOnly;
 
@@ -240,7 +236,6 @@ public final class BenchCommand implements Callable<Integer> {
         double seconds = (System.nanoTime() - start) / 1e9;
         records.noteLoad(data);
         System.out.printf("Loaded %,d documents in %.1f s%n", profile.documents(), seconds);
-        loader.awaitSettled();
         System.out.printf(
                 "The groups have settled after %.1f s: %s%n",
                 (System.nanoTime() - start) / 1e9, loader.currentGroups());

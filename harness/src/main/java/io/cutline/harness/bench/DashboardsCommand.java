@@ -79,6 +79,10 @@ abstract class DashboardsCommand implements Callable<Integer> {
     @Option(names = "--replicas", paramLabel = "N", description = "Copies of each shard, beyond the first.")
     int replicas = 2;
 
+    /**
+     * This and the next let several runs share one load. The time saved was not measured, and no entry in the journal
+     * is about them. They are off so that one command does a whole run. Use them for a series of runs.
+     */
     @Option(names = "--load-only", description = "Stops after the load.")
     boolean loadOnly;
 
@@ -87,6 +91,10 @@ abstract class DashboardsCommand implements Callable<Integer> {
             description = "Carries on with the data of an earlier run of the same size and seed.")
     boolean skipLoad;
 
+    /**
+     * Saves the time of the check, which was not measured for these schemas. It is off because a time means nothing if
+     * the answers are wrong. Use it only to repeat a run that was checked. See journal/benchmark.md.
+     */
     @Option(names = "--skip-check", description = "Does not check answers against DuckDB afterwards.")
     boolean skipCheck;
 

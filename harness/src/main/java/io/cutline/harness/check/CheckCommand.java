@@ -44,7 +44,7 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(
             names = "--faults",
             split = ",",
-            paramLabel = "[split+]NAME[:MS][@AIM]",
+            paramLabel = "NAME[:MS][@AIM]",
             showDefaultValue = Visibility.NEVER,
             completionCandidates = Step.Names.class,
             description =
@@ -60,13 +60,6 @@ public final class CheckCommand implements Callable<Integer> {
             description = "How long each fault is in force (default: 8, and 40 for the long ones).",
             showDefaultValue = Visibility.NEVER)
     Optional<Integer> faultSeconds;
-
-    @Option(
-            names = "--upgrade-from",
-            paramLabel = "DIR",
-            description =
-                    "A built checkout, which the nodes run at first. The default faults are then one upgrade of each node.")
-    Optional<Path> olderBuild = Optional.empty();
 
     @Mixin
     LoadOptions load;
@@ -128,8 +121,7 @@ public final class CheckCommand implements Callable<Integer> {
         List<Step> plan = plan(random);
         Set<Rig.Part> parts =
                 plan.stream().flatMap(step -> step.fault().needs().stream()).collect(Collectors.toSet());
-        try (var rig = new Rig(
-                new Rig.Settings(nodes, folder, basePort, heap, Optional.empty(), properties, parts), olderBuild)) {
+        try (var rig = new Rig(new Rig.Settings(nodes, folder, basePort, heap, Optional.empty(), properties, parts))) {
             return new Run(rig.cluster().nodes(), load, seed, folder)
                     .under((notebook, awaitRecovery, readAllThrough) -> new Nemesis(
                                     rig, notebook, faultSeconds.map(Duration::ofSeconds), random, readAllThrough)
@@ -138,9 +130,8 @@ public final class CheckCommand implements Callable<Integer> {
     }
 
     private List<Step> plan(RandomGenerator random) {
-        List<Fault> usual = olderBuild.isPresent() ? Collections.nCopies(nodes, Fault.UPGRADE) : Fault.usual();
         List<String> names =
-                faults.isEmpty() ? usual.stream().map(Fault::toString).toList() : faults;
+                faults.isEmpty() ? Fault.usual().stream().map(Fault::toString).toList() : faults;
         List<Step> round = new ArrayList<>(names.stream()
                 .flatMap(Step::parse)
                 .filter(step -> canDeal(step.fault()))

@@ -62,15 +62,14 @@ final class LoadOptions {
             split = ",",
             paramLabel = "NAME",
             showDefaultValue = Visibility.NEVER,
-            description =
-                    "More clients, which run beside the faults: transactions, cursors, versions, schema, splits, tools.")
+            description = "More clients, which run beside the faults: transactions, cursors, versions, schema, tools.")
     List<Extra> extras = new ArrayList<>();
 
     @Option(
             names = "--probe-shards",
             paramLabel = "N",
             showDefaultValue = Visibility.NEVER,
-            description = "The shards of each probe index (default: one for each node, which leaves none to split).")
+            description = "The shards of each probe index (default: one for each node).")
     Optional<Integer> probeShards = Optional.empty();
 
     @Option(

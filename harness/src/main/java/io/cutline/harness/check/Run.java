@@ -1,7 +1,6 @@
 package io.cutline.harness.check;
 
 import io.cutline.harness.check.faults.Recovery;
-import io.cutline.harness.check.faults.Splits;
 import io.cutline.harness.check.judge.Findings;
 import io.cutline.harness.check.judge.Judge;
 import io.cutline.harness.check.probe.Extra;
@@ -88,19 +87,10 @@ final class Run {
         List<Runnable> clients =
                 new ArrayList<>(probes.clients(seeds, load.cache != LoadOptions.Cache.OFF, load.extras));
         clients.add(() -> harborline.write(forWrites));
-<<<<<<< HEAD
         clients.addAll(harborline.analysts(forJoins));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        clients.add(() -> harborline.join(forJoins));
-=======
-        clients.add(() -> harborline.join(forJoins));
-        if (load.extras.contains(Extra.SPLITS)) {
-            clients.add(new Splits(nodes, notebook, seeds.split())::keepSplitting);
-        }
         if (load.extras.contains(Extra.TOOLS)) {
             clients.addAll(Tools.clients(nodes, notebook, dir, seeds.split()));
         }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         notebook.begin();
         return Threads.start(() -> Threads.runAll(clients));
     }

@@ -43,11 +43,6 @@ public final class Loader {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Duration BACK_OFF = Duration.ofMillis(100);
 
-    /** In a smaller cluster an index begins with all the groups that it will have. */
-    private static final int SPLITS_FROM_NODES = 12;
-
-    private static final Duration SETTLED_AFTER = Duration.ofSeconds(3);
-
     private final Router router;
     private final Dataset data;
     private final int termCap;
@@ -98,27 +93,6 @@ public final class Loader {
                     count -> progress.accept(saved.addAndGet(count)));
         }
         requireFull();
-    }
-
-    /** Returns once the groups have stopped splitting and moving, which a load sets off in a large cluster. */
-    public void awaitSettled() {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
-        if (rest.get("/_cluster/health").require().required("number_of_nodes").asInt() < SPLITS_FROM_NODES) {
-            return;
-        }
-        for (Map<String, Integer> before = Map.of(); System.nanoTime() < deadline; ) {
-            var health = rest.get("/_cluster/health").require();
-            Map<String, Integer> now = currentGroups();
-            boolean moving = health.required("relocating_shards").asInt()
-                            + health.required("initializing_shards").asInt()
-                    > 0;
-            if (!moving && now.equals(before)) {
-                return;
-            }
-            before = moving ? Map.of() : now;
-            LockSupport.parkNanos(SETTLED_AFTER.toNanos());
-        }
-        throw new IllegalStateException("groups still split or move after " + PATIENCE);
     }
 
     /** How many groups each index has now, or 0 from nodes that are too old to say. */

@@ -12,14 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds unused ranges of ports, apart from those that the system hands to outgoing connections. */
-<<<<<<< HEAD
 public final class Ports {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-/** Finds unused ranges of ports, below those that the system hands to outgoing connections. */
-final class Ports {
-=======
-final class Ports {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private static final int LOWEST = 20_000;
     private static final int HIGHEST = 65_535;
     private static final Path OUTGOING_ON_LINUX = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
@@ -36,13 +29,7 @@ final class Ports {
     private Ports() {}
 
     /** The first of {@code count} free ports. */
-<<<<<<< HEAD
     public static int freeRange(int count) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    static int freeRange(int count) {
-=======
-    static int freeRange(int count) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         List<Integer> blocks = blocksApartFrom(outgoing(), count);
         if (blocks.isEmpty()) {
             // Outgoing connections may take any port here, so a clash cannot be ruled out.

@@ -3,7 +3,6 @@ package io.cutline.harness.local;
 import io.cutline.tools.client.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,8 +27,6 @@ public final class Rig implements AutoCloseable {
     private static final int PORTS_PER_NODE = 3;
 
     private final Settings settings;
-    private final Optional<Path> olderBuild;
-    private final Set<Integer> upgraded = ConcurrentHashMap.newKeySet();
     private final int basePort;
     private final Links links;
     private final WallClocks clocks;
@@ -81,13 +78,7 @@ public final class Rig implements AutoCloseable {
 
     /** Returns once the nodes listen. */
     public Rig(Settings settings) {
-        this(settings, Optional.empty());
-    }
-
-    /** @param olderBuild a built checkout or an unpacked archive, which every node runs at first */
-    public Rig(Settings settings, Optional<Path> olderBuild) {
         this.settings = settings;
-        this.olderBuild = olderBuild;
         basePort = settings.basePort().orElseGet(() -> Ports.freeRange(PORTS_PER_NODE * room()));
         links = new Links(room());
         clocks = new WallClocks(settings.dir());
@@ -117,43 +108,12 @@ public final class Rig implements AutoCloseable {
         return disks;
     }
 
-<<<<<<< HEAD
     public SlowDisks slowDisks() {
         return slowDisks;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    /** How many lines of all the nodes' logs hold this text. */
-    public long timesLogged(String text) {
-        try {
-            long count = 0;
-            for (int node = 0; node < settings.nodes(); node++) {
-                count += Files.readString(log(node), StandardCharsets.ISO_8859_1)
-                        .lines()
-                        .filter(line -> line.contains(text))
-                        .count();
-            }
-            return count;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     public boolean isRunning(int node) {
         return processes.get(node).isAlive();
-    }
-
-    public boolean runsOlderBuild(int node) {
-        return olderBuild.isPresent() && !upgraded.contains(node);
-    }
-
-    /** Stops the node with SIGTERM, and starts the other build on its folder. */
-    public void switchBuild(int node) {
-        cluster.stop(node);
-        if (!upgraded.remove(node)) {
-            upgraded.add(node);
-        }
-        cluster.startNode(node);
     }
 
     private List<Node> start(List<Integer> starting) {
@@ -192,16 +152,6 @@ public final class Rig implements AutoCloseable {
                 "--transport-port=" + transportPort(node),
                 "--sql-port=" + sqlPort(node),
                 "--http-port=" + httpPort(node)));
-        if (runsOlderBuild(node)) {
-            command.command()
-                    .set(
-                            0,
-                            olderBuild
-                                    .orElseThrow()
-                                    .resolve("bin/cutline")
-                                    .toAbsolutePath()
-                                    .toString());
-        }
         settings.cores().ifPresent(cores -> Processes.pin(command.command(), cores));
         var flags = new StringBuilder("-Djdk.net.hosts.file=" + writeHosts(node));
         settings.properties().forEach((name, value) -> flags.append(" -D%s=%s".formatted(name, value)));

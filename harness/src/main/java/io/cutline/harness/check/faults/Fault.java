@@ -41,7 +41,6 @@ public enum Fault {
     RECREATE_SPLIT,
     HUNGRY_QUERY,
     CHANGE_REPLICAS,
-    SPLIT,
     QUERY_FLOOD,
     WRITE_FLOOD,
     WIPE_IN_FLOOD,
@@ -50,39 +49,20 @@ public enum Fault {
     HUNG_DISK,
     ROTTING_FILES,
     ADD_NODE,
-<<<<<<< HEAD
     CUT_OFF_RELAY;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    ADD_NODE;
-=======
-    UPGRADE,
-    DOWNGRADE;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     private static final Duration SHORT = Duration.ofSeconds(8);
 
     /** Longer than {@code max_staleness}, for which queries can make do with an old cut. */
     private static final Duration LONG = Duration.ofSeconds(40);
 
-<<<<<<< HEAD
     /**
      * The others are dealt only by name. Two are newer than the recorded seeds, whose order of faults they would change. One needs
      * files that take half a minute to appear, one is never undone, and one needs a large cluster.
      */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** The others are dealt only by name: one needs files that take half a minute to appear, and one is never undone. */
-=======
-    /** The others are dealt only by name: one needs files that take half a minute to appear, one is never undone, and two need another build. */
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     public static List<Fault> usual() {
-<<<<<<< HEAD
         return List.copyOf(
                 EnumSet.complementOf(EnumSet.of(SLOW_DISK, HUNG_DISK, ROTTING_FILES, ADD_NODE, CUT_OFF_RELAY)));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return List.copyOf(EnumSet.complementOf(EnumSet.of(ROTTING_FILES, ADD_NODE)));
-=======
-        return List.copyOf(EnumSet.complementOf(EnumSet.of(ROTTING_FILES, ADD_NODE, UPGRADE, DOWNGRADE)));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     public Optional<Rig.Part> needs() {

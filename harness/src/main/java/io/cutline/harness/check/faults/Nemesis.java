@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** Deals faults one at a time, each to a cluster that has recovered from the last. */
 public final class Nemesis {
@@ -44,9 +43,7 @@ public final class Nemesis {
             notebook.sleep(CALM);
             Fault fault = step.fault();
             Roles.Aim aim = step.aim().orElseGet(() -> Roles.Aim.byLot(random));
-            int aimedAt = new Roles(rig.cluster()).choose(aim, random);
-            boolean switchesBuild = fault == Fault.UPGRADE || fault == Fault.DOWNGRADE;
-            int victim = switchesBuild ? nextWith(fault == Fault.UPGRADE, aimedAt) : aimedAt;
+            int victim = new Roles(rig.cluster()).choose(aim, random);
             long from = notebook.now();
             System.out.printf(
                     "%10s  %s, aimed at node %d as %s (%s)%n", Span.seconds(from), step, victim, aim, Instant.now());
@@ -59,23 +56,8 @@ public final class Nemesis {
                 OptionalInt only = fault.hitsOneNode() ? OptionalInt.of(victim) : OptionalInt.empty();
                 notebook.add(new Event.Fault(new Period(step.toString(), only, from, notebook.now())));
             }
-            if (switchesBuild) {
-                // The builds run side by side for a while, and no node's clients are excused.
-                notebook.sleep(length.orElse(fault.length()));
-            }
         }
         notebook.sleep(CALM);
-    }
-
-    /** The first node from this one on that runs the older build, or else the newer. */
-    private int nextWith(boolean olderBuild, int first) {
-        int count = rig.cluster().nodes().size();
-        return IntStream.range(first, first + count)
-                .map(node -> node % count)
-                .filter(node -> rig.runsOlderBuild(node) == olderBuild)
-                .findFirst()
-                .orElseThrow(
-                        () -> new IllegalStateException("no node is left to change its build: see --upgrade-from"));
     }
 
     private void requireRunning() {

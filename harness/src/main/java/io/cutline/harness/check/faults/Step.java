@@ -14,9 +14,8 @@ import java.util.stream.Stream;
  *
  * @param delay as in {@link Fault#delay}
  * @param aim none to draw one by lot
- * @param inSplit present if it strikes while groups are splitting
  */
-public record Step(Fault fault, Duration delay, Optional<Roles.Aim> aim, Optional<Splits.Window> inSplit) {
+public record Step(Fault fault, Duration delay, Optional<Roles.Aim> aim) {
     private static final Pattern SYNTAX = Pattern.compile("(?<name>[^:@]*)(:(?<millis>\\d{1,9}))?(@(?<aim>.*))?");
     private static final String SWEEP = "delay-sweep";
 
@@ -33,14 +32,8 @@ public record Step(Fault fault, Duration delay, Optional<Roles.Aim> aim, Optiona
         }
     }
 
-    /** Reads {@code [split+|seal+]NAME[:MS][@AIM]}, such as {@code slow:1100@assembler}. */
+    /** Reads {@code NAME[:MS][@AIM]}, such as {@code slow:1100@assembler}. */
     public static Stream<Step> parse(String text) {
-        for (Splits.Window window : Splits.Window.values()) {
-            if (text.startsWith(window.prefix)) {
-                return parse(text.substring(window.prefix.length()))
-                        .map(step -> new Step(step.fault, step.delay, step.aim, Optional.of(window)));
-            }
-        }
         if (text.startsWith(SWEEP)) {
             return SWEEP_MILLIS.stream()
                     .flatMap(millis -> parse(Fault.SLOW + ":" + millis + text.substring(SWEEP.length())));
@@ -59,8 +52,8 @@ public record Step(Fault fault, Duration delay, Optional<Roles.Aim> aim, Optiona
         List<Roles.Aim> aims =
                 parts.group("aim") == null ? fault.aims() : List.of(named(Roles.Aim.values(), parts.group("aim")));
         return aims.isEmpty()
-                ? Stream.of(new Step(fault, delay, Optional.empty(), Optional.empty()))
-                : aims.stream().map(aim -> new Step(fault, delay, Optional.of(aim), Optional.empty()));
+                ? Stream.of(new Step(fault, delay, Optional.empty()))
+                : aims.stream().map(aim -> new Step(fault, delay, Optional.of(aim)));
     }
 
     private static <T> T named(T[] values, String name) {
@@ -72,8 +65,7 @@ public record Step(Fault fault, Duration delay, Optional<Roles.Aim> aim, Optiona
 
     @Override
     public String toString() {
-        return inSplit.map(window -> window.prefix).orElse("")
-                + fault
+        return fault
                 + (delay.isZero() ? "" : ":" + delay.toMillis())
                 + aim.map(at -> "@" + at).orElse("");
     }

@@ -96,7 +96,6 @@ final class Stories {
             case CHANGE_REPLICAS ->
                 () -> new ReplicaChanges(cluster, notebook, random)
                         .dealTo(victim, others(victim).getFirst());
-            case SPLIT -> () -> {};
             case QUERY_FLOOD -> overloads::floodWithQueries;
             case WRITE_FLOOD -> overloads::floodWithWrites;
             case WIPE_IN_FLOOD -> () -> overloads.wipeDuringFlood(victim, others(victim));
@@ -105,19 +104,9 @@ final class Stories {
             case HUNG_DISK -> () -> delaySyncs(victim, ChronoUnit.YEARS.getDuration());
             case ROTTING_FILES -> () -> rotFiles(victim);
             case ADD_NODE -> () -> addNode(victim);
-<<<<<<< HEAD
             case CUT_OFF_RELAY -> () -> leaveOnlyTheAssemblerTo(victim);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-            case UPGRADE, DOWNGRADE -> () -> rig.switchBuild(victim);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         };
-        if (step.inSplit().isPresent() || step.fault() == Fault.SPLIT) {
-            new Splits(cluster.nodes(), notebook, random)
-                    .strike(rig, step.inSplit().orElse(Splits.Window.WHOLE), story);
-        } else {
-            story.run();
-        }
+        story.run();
     }
 
     private void restart(int victim, Runnable meanwhile) {

@@ -7,16 +7,8 @@ import io.cutline.harness.check.seen.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import java.util.Optional;
-=======
-import java.util.Map;
-import java.util.Optional;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,9 +22,6 @@ record TimingRules(Events events, Findings findings) {
     private static final long MEDIAN_SLACK_MILLIS = 25;
 
     private static final long P90_SLACK_MILLIS = 100;
-
-    /** Where a driver's error and an HTTP body have it. */
-    private static final Pattern SQLSTATE = Pattern.compile("(^|probe: |\"sqlstate\":\")(?<code>[0-9A-Z]{5})\\b");
 
     private record Aged(Span span, long millis) {
         @Override
@@ -124,50 +113,6 @@ record TimingRules(Events events, Findings findings) {
                 .orElse(0);
     }
 
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private void failures() {
-        events.all(Event.Read.class).forEach(read -> query(read.span(), Optional.empty()));
-        events.all(Event.FailedRead.class)
-                .forEach(read -> query(read.span(), Optional.of(read.mode() + " probe: " + read.error())));
-        events.all(Event.Join.class).forEach(join -> query(join.span(), join.error()));
-    }
-
-    private void query(Span span, Optional<String> error) {
-        if (!events.isExcused(span)) {
-            findings.check(
-                    Promise.AVAILABLE,
-                    "queries to sound nodes",
-                    error.map(text -> text + " (" + events.describe(span) + ")"));
-        }
-    }
-
-=======
-    /** The report shows only a few violations, so the failures are also counted by their kind. */
-    private void failures() {
-        Map<String, Long> kinds = new TreeMap<>();
-        events.all(Event.Read.class).forEach(read -> query(read.span(), Optional.empty(), kinds));
-        events.all(Event.FailedRead.class)
-                .forEach(read -> query(read.span(), Optional.of(read.mode() + " probe: " + read.error()), kinds));
-        events.all(Event.Join.class).forEach(join -> query(join.span(), join.error(), kinds));
-        if (!kinds.isEmpty()) {
-            findings.measured("failed queries to sound nodes, by SQLSTATE: " + kinds);
-        }
-    }
-
-    private void query(Span span, Optional<String> error, Map<String, Long> kinds) {
-        if (!events.isExcused(span)) {
-            error.map(SQLSTATE::matcher)
-                    .map(code -> code.find() ? code.group("code") : "none")
-                    .ifPresent(kind -> kinds.merge(kind, 1L, Long::sum));
-            findings.check(
-                    Promise.AVAILABLE,
-                    "queries to sound nodes",
-                    error.map(text -> text + " (" + events.describe(span) + ")"));
-        }
-    }
-
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     /**
      * For each bulk, how long it was until that bulk or a later one was saved whole. A bulk reaches every group, and
      * bulks keep coming whatever becomes of them.

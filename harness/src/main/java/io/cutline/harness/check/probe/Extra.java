@@ -10,8 +10,6 @@ public enum Extra {
     VERSIONS,
     /** Indices are created, given fields, and deleted. */
     SCHEMA,
-    /** The groups of the indices under load split, one every five seconds. */
-    SPLITS,
     /** Load, import, COPY, backup and restore run over and over. */
     TOOLS
 }

@@ -94,7 +94,7 @@ public final class Probes {
                     case CURSORS -> clients.add(new SlowCursors(reads, node, nodes.get(node), notebook, random));
                     case VERSIONS -> clients.add(new ExternalVersions(this, nodes, notebook, random));
                     case SCHEMA -> clients.add(() -> keepMakingIndices(reads, random));
-                    case SPLITS, TOOLS -> {} // These are clients for the whole cluster, and no probes.
+                    case TOOLS -> {} // These are clients for the whole cluster, and no probes.
                 }
             }
         }
