@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>cutline-tools</artifactId>
-  <description>The commands load, backup and restore, and the client that they share. It depends on no other module.</description>
+  <description>The commands load, import, backup and restore, and the client that they share. It depends on no other module.</description>
 
   <dependencies>
     <dependency>
@@ -19,6 +19,10 @@
     <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-csv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -5,6 +5,8 @@ import io.cutline.tools.files.ImportCommand;
 import io.cutline.tools.files.LoadCommand;
 import io.cutline.tools.files.RestoreCommand;
 import io.cutline.tools.util.Commands;
+import java.time.ZoneOffset;
+import java.util.TimeZone;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,6 +29,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // JDBC gives times by way of the default zone, whose clocks may skip or repeat an hour.
+        TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
         Commands.runAndExit(new CommandLine(new Main()), arguments);
     }
 }

@@ -154,7 +154,7 @@ final class CutReader implements AutoCloseable {
         });
     }
 
-    private static String quote(String name) {
+    static String quote(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 

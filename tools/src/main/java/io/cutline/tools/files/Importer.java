@@ -22,7 +22,7 @@ import java.util.function.LongConsumer;
 
 /**
  * Sends rows to an index, several bulks at a time. Each row has a fixed id and is sent as a {@code create} or with its version, so a row
- * whose fate is unknown can be sent again: whichever copy comes second is refused, however late it is.
+ * whose fate is unknown can be sent again: whichever copy comes second is refused, however late it is. Under {@link OnClash#REPLACE} both copies are taken, and say the same.
  */
 final class Importer {
     private static final int SENDERS = 4;
@@ -55,6 +55,7 @@ final class Importer {
     enum OnClash {
         SKIP,
         REJECT_IF_DIFFERENT,
+        REPLACE,
         /** Only for rows that have versions. */
         REPLACE_OLDER
     }
@@ -173,8 +174,7 @@ final class Importer {
     }
 
     private boolean settleConflict(Row.Document row, int node, boolean sentBefore) {
-<<<<<<< HEAD
-        if (idsMayClash) {
+        if (onClash == OnClash.REJECT_IF_DIFFERENT) {
             Optional<JsonNode> found = new RemoteIndex(router.node(node).rest(), index).source(row.id());
             if (found.isEmpty()) {
                 return false;
@@ -182,20 +182,6 @@ final class Importer {
             if (!found.get().equals(Json.parseExactly(row.source()))) {
                 reject(row.line(), "another document has the id " + row.id());
                 return true;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        try {
-            if (idsMayClash && !new RemoteIndex(router.node(node).rest(), index).holds(row)) {
-                reject(row.line(), "another document has the id " + row.id());
-            } else {
-                (sentBefore ? saved : present).incrementAndGet();
-=======
-        try {
-            if (onClash == OnClash.REJECT_IF_DIFFERENT
-                    && !new RemoteIndex(router.node(node).rest(), index).holds(row)) {
-                reject(row.line(), "another document has the id " + row.id());
-            } else {
-                (sentBefore ? saved : present).incrementAndGet();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
         }
         (sentBefore ? saved : present).incrementAndGet();
@@ -213,7 +199,7 @@ final class Importer {
     }
 
     private String body(List<Row.Document> rows) {
-        String verb = onClash == OnClash.REPLACE_OLDER ? "index" : "create";
+        String verb = onClash == OnClash.REPLACE || onClash == OnClash.REPLACE_OLDER ? "index" : "create";
         String action = "{\"" + verb + "\":{\"_index\":" + Json.write(index) + ",\"_id\":";
         StringBuilder body = new StringBuilder();
         for (Row.Document row : rows) {

@@ -7,17 +7,18 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.cutline.tools.client.Json;
 import java.io.IOException;
 import java.io.StringWriter;
-import java.nio.file.Path;
 import java.util.Optional;
 
 /** One JSON array of objects, which is never in memory as a whole. A fault in its syntax ends the reading. */
 final class JsonArrayRows implements Rows {
+    private final TextFile file;
     private final JsonParser parser;
     private final Ids ids;
     private long position;
 
-    JsonArrayRows(Path file, Ids ids) throws IOException {
-        this.parser = Json.MAPPER.createParser(TextFile.bytes(file));
+    JsonArrayRows(TextFile file, Ids ids) throws IOException {
+        this.file = file;
+        this.parser = Json.MAPPER.createParser(file.open());
         this.ids = ids;
         parser.nextToken();
     }
@@ -32,7 +33,7 @@ final class JsonArrayRows implements Rows {
                 }
                 return Optional.empty();
             }
-            return Optional.of(JsonRows.row(++position, element(), ids));
+            return Optional.of(JsonRows.row(++position, element(), file, ids));
         } catch (JsonProcessingException e) {
             throw new IOException(
                     "not JSON, on line " + parser.currentLocation().getLineNr() + ": " + e.getOriginalMessage(), e);

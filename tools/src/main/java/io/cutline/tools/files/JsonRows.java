@@ -5,17 +5,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Optional;
 
 /** One JSON object a line, which is stored as it was written. Blank lines are skipped. */
 final class JsonRows implements Rows {
+    private final TextFile file;
     private final BufferedReader reader;
     private final Ids ids;
     private long line;
 
-    JsonRows(Path file, Ids ids) throws IOException {
-        this.reader = TextFile.open(file);
+    JsonRows(TextFile file, Ids ids) throws IOException {
+        this.file = file;
+        this.reader = file.open();
         this.ids = ids;
     }
 
@@ -24,15 +25,15 @@ final class JsonRows implements Rows {
         for (String text = reader.readLine(); text != null; text = reader.readLine()) {
             line++;
             if (!text.isBlank()) {
-                return Optional.of(parse(text));
+                return Optional.of(row(line, text, file, ids));
             }
         }
         return Optional.empty();
     }
 
-    private Row parse(String text) {
+    static Row row(long line, String source, TextFile file, Ids ids) {
         try {
-            return row(line, TextFile.decode(text), ids);
+            return row(line, file.checked(source), ids);
         } catch (IllegalArgumentException e) {
             return new Row.Rejected(line, e.getMessage());
         }

@@ -1,25 +1,20 @@
 package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.tools.client.Json;
 import io.cutline.tools.client.Node;
 import io.cutline.tools.client.RestClient;
 import io.cutline.tools.client.Router;
 import io.cutline.tools.util.ProgressBar;
 import java.io.IOException;
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import java.io.InputStream;
 import java.io.OutputStream;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -37,11 +33,11 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "load",
         description = {
-            "Loads CSV, NDJSON, a JSON array or Parquet into an index, which is created from a sample if need be.",
-            "Running it again adds only what is missing. Exits with 1 if any line was rejected."
+            "Loads CSV, NDJSON, a JSON array or Parquet into an index, which is created if need be.",
+            "Running it again adds only what is missing. Exits with 1 if any line was rejected.",
+            "A file that can be read in two ways is not loaded, and the message names the option that settles it."
         })
 public final class LoadCommand implements Callable<Integer> {
-    private static final int SAMPLE_LINES = 10_000;
     private static final int HASH_DIGITS = 16;
     private static final Duration GREETING = Duration.ofSeconds(10);
     private static final String NO_CLUSTER_YET = "_na_";
@@ -62,25 +58,33 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--id", paramLabel = "FIELD", description = "Takes each document's id from this field.")
     String idField;
 
-    @Option(names = "--delimiter", paramLabel = "CHAR", description = "Reads CSV with this between cells.")
-    Character delimiter;
+    @Option(names = "--replace", description = "With --id: a row replaces the document that has its id.")
+    boolean replace;
+
+    @Option(names = "--append", description = "Adds the rows even if another file has put most of them there.")
+    boolean append;
 
     @Option(names = "--shards", paramLabel = "N", description = "For a new index.")
     int shards = 6;
 
     /**
      * Gains a chance to correct guessed types before any row is loaded, which is nothing to measure. It is off because
-     * it loads nothing. Use it for an unknown file: a guessed double rounds a long number. See
-     * journal/bug-06-load-changes-rows.md.
+     * it loads nothing. Use it for an unknown file. See journal/loading-files.md.
      */
     @Option(names = "--propose", description = "Prints the mapping that a new index would get, and changes nothing.")
     boolean propose;
+
+    @Mixin
+    FileOptions options;
 
     /** The file, or a copy of what was piped in. */
     private Path file;
 
     @Override
     public Integer call() throws IOException {
+        if (replace && idField == null) {
+            throw new IllegalStateException("--replace needs --id, which tells the document that a row replaces");
+        }
         if (Files.isRegularFile(source) && !isStandardInput()) {
             file = source;
             return loadFile();
@@ -103,46 +107,34 @@ public final class LoadCommand implements Callable<Integer> {
 
     private int loadFile() throws IOException {
         if (propose) {
-            System.out.println(definition().toPrettyString());
+            System.out.println(reading(() -> definition(open(Optional.empty()))).toPrettyString());
             return 0;
         }
-<<<<<<< HEAD
         List<Node> nodes = nodesOfOneCluster();
         Optional<RemoteIndex.Description> existing = throughAny(nodes, RemoteIndex::describe);
-        Importer.Tally tally = load(nodes, (existing.isPresent() ? existing.get() : create(nodes)).types());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        List<Node> nodes = http.stream()
-                .map(address -> new Node(address, 0, null, address, null))
-                .toList();
-        var index = new RemoteIndex(nodes.getFirst().rest(), name);
-        if (index.describe().isEmpty()) {
-            ObjectNode definition = definition();
-            index.create(definition);
-            System.out.println("Created " + name + " as " + definition);
-        }
-        Importer.Tally tally = load(nodes, index.describe().orElseThrow().types());
-=======
-        List<Node> nodes = http.stream()
-                .map(address -> new Node(address, 0, null, address, null))
-                .toList();
-        var index = new RemoteIndex(nodes.getFirst().rest(), name);
-        Optional<RemoteIndex.Description> existing = index.describe();
         Ids ids =
                 idField == null ? new Ids.ByLine(Sha256.of(file).substring(0, HASH_DIGITS)) : new Ids.ByField(idField);
-        long lines = readThrough(existing.map(RemoteIndex.Description::types).orElse(Map.of()), ids);
+        DataFile data = reading(() -> open(existing));
+        Rehearsal rehearsal = reading(() -> Rehearsal.of(data, ids, replace));
         if (existing.isEmpty()) {
-            ObjectNode definition = definition();
-            index.create(definition);
-            System.out.println("Created " + name + " as " + definition);
+            create(nodes, reading(() -> definition(data)));
+        } else if (!append
+                && ids instanceof Ids.ByLine byLine
+                && throughAny(
+                        nodes,
+                        index -> EarlierEdition.isIn(index, existing.get().types(), byLine, rehearsal.sample()))) {
+            throw new IllegalStateException(
+                    "most rows of %s are in %s already, from another file or an earlier edition of this one, so nothing was loaded. "
+                                    .formatted(sourceName(), name)
+                            + "To correct them, delete the index and load it anew; with --id, later editions can --replace their rows. "
+                            + "To have them twice, give --append");
         }
-        Importer.Tally tally = load(nodes, index.describe().orElseThrow().types(), ids, lines);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        Importer.Tally tally = load(nodes, data, ids, rehearsal.lines());
         System.out.printf(
                 "%,d rows loaded, %,d there already, %,d rejected%n", tally.saved(), tally.present(), tally.rejected());
         return tally.rejected() == 0 ? 0 : 1;
     }
 
-<<<<<<< HEAD
     /** Those that answer come first. */
     private List<Node> nodesOfOneCluster() {
         List<Node> answering = new ArrayList<>();
@@ -191,9 +183,8 @@ public final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    private RemoteIndex.Description create(List<Node> nodes) throws IOException {
-        ObjectNode definition = definition();
-        return throughAny(nodes, index -> {
+    private void create(List<Node> nodes, ObjectNode definition) {
+        throughAny(nodes, index -> {
             if (index.describe().isEmpty()) {
                 index.create(definition);
                 System.out.println("Created " + name + " as " + definition);
@@ -202,56 +193,15 @@ public final class LoadCommand implements Callable<Integer> {
         });
     }
 
-    private Importer.Tally load(List<Node> nodes, Map<String, String> types) throws IOException {
-        Ids ids =
-                idField == null ? new Ids.ByLine(Sha256.of(file).substring(0, HASH_DIGITS)) : new Ids.ByField(idField);
-        long lines = TextFile.countLines(file);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private Importer.Tally load(List<Node> nodes, Map<String, String> types) throws IOException {
-        Ids ids =
-                idField == null ? new Ids.ByLine(Sha256.of(file).substring(0, HASH_DIGITS)) : new Ids.ByField(idField);
-        long lines = TextFile.countLines(file);
-=======
-    /** Finds out whether the file can be read to its end before anything is changed. Returns its last row's line. */
-    private long readThrough(Map<String, String> types, Ids ids) throws IOException {
-        long last = 0;
-        long good = 0;
-        long bad = 0;
-        String firstFault = null;
-        try (Rows rows = open(types, ids)) {
-            for (var row = rows.next(); row.isPresent(); row = rows.next()) {
-                last = row.get().line();
-                if (!(row.get() instanceof Row.Rejected(long line, String reason))) {
-                    good++;
-                } else if (bad++ == 0) {
-                    firstFault = "line " + line + ": " + reason;
-                }
-            }
-            if (bad > good) {
-                throw new IOException("%,d of its %,d rows are bad, from %s".formatted(bad, bad + good, firstFault));
-            }
-        } catch (IOException | UncheckedIOException e) {
-            throw new IOException(
-                    "cannot read %s, so nothing was loaded: %s"
-                            .formatted(sourceName(), Objects.requireNonNullElse(e.getMessage(), "it ends too soon")),
-                    e);
-        }
-        return last;
-    }
-
-    private String sourceName() {
-        return isStandardInput() ? "standard input" : source.toString();
-    }
-
-    private Importer.Tally load(List<Node> nodes, Map<String, String> types, Ids ids, long lines) throws IOException {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    private Importer.Tally load(List<Node> nodes, DataFile data, Ids ids, long lines) throws IOException {
+        Importer.OnClash byId = replace ? Importer.OnClash.REPLACE : Importer.OnClash.REJECT_IF_DIFFERENT;
         var bar = new ProgressBar(lines);
         try (Router router = new Router(nodes);
-                Rows rows = open(types, ids)) {
+                Rows rows = data.open(ids)) {
             Importer.Tally tally = new Importer(
                             router,
                             name,
-                            idField != null ? Importer.OnClash.REJECT_IF_DIFFERENT : Importer.OnClash.SKIP,
+                            idField != null ? byId : Importer.OnClash.SKIP,
                             bad -> System.err.println("line " + bad.line() + ": " + bad.reason()))
                     .run(rows, bar::show);
             bar.show(lines);
@@ -265,41 +215,53 @@ public final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    private ObjectNode definition() throws IOException {
-        var proposal = new Proposal(csvDelimiter().isPresent());
-        try (Rows rows = open(Map.of(), new Ids.ByLine(""))) {
-            proposal.declare(rows.declaredTypes());
-            for (var row = rows.next(); row.isPresent() && row.get().line() <= SAMPLE_LINES; row = rows.next()) {
-                if (row.get() instanceof Row.Document document) {
-                    proposal.show(Json.parse(document.source()));
-                }
-            }
-        }
-        if (proposal.types().isEmpty()) {
-            throw new IOException("found no field to map in " + sourceName() + "; if it is CSV, give --delimiter");
+    private ObjectNode definition(DataFile data) throws IOException {
+        Proposal proposal = data.propose();
+        Map<String, String> types = proposal.types();
+        if (types.isEmpty()) {
+            throw new IOException("found no field to map");
         }
         if (!proposal.unmapped().isEmpty()) {
             System.err.println("Kept in each source, but no columns: " + String.join(", ", proposal.unmapped()));
         }
-        return RemoteIndex.definition(Map.of("number_of_shards", shards), proposal.types());
+        return RemoteIndex.definition(Map.of("number_of_shards", shards), types);
     }
 
-    private Rows open(Map<String, String> types, Ids ids) throws IOException {
-        Optional<Character> between = csvDelimiter();
-        if (between.isPresent()) {
-            return new CsvRows(file, between.get(), types, ids);
-        } else if (TextFile.startsWith(file, ParquetRows.MAGIC)) {
-            return new ParquetRows(file, ids);
+    private DataFile open(Optional<RemoteIndex.Description> index) throws IOException {
+        return DataFile.of(file, source.toString(), options, index.map(this::typesToReadBy));
+    }
+
+    /** A field with a format of its own gets its cells as they are spelled. */
+    private Map<String, String> typesToReadBy(RemoteIndex.Description index) {
+        if (!index.types().entrySet().containsAll(options.types.entrySet())) {
+            throw new IllegalStateException("--type differs from the mapping of " + name + ", which exists");
         }
-        return TextFile.firstMark(file) == '[' ? new JsonArrayRows(file, ids) : new JsonRows(file, ids);
+        Map<String, String> types = new LinkedHashMap<>(index.types());
+        RemoteIndex.fieldsOf(index.mappings()).forEach((field, definition) -> {
+            if (definition.has("format")) {
+                types.put(field, "keyword");
+            }
+        });
+        return types;
     }
 
-    private Optional<Character> csvDelimiter() {
-        String ending = source.toString()
-                .toLowerCase(Locale.ROOT)
-                .replaceFirst("\\.gz$", "")
-                .replaceFirst(".*\\.", "");
-        return Optional.ofNullable(delimiter)
-                .or(() -> Optional.ofNullable(Map.of("csv", ',', "tsv", '\t').get(ending)));
+    private interface Reading<T> {
+        T get() throws IOException;
+    }
+
+    /** For the steps that come before any change. */
+    private <T> T reading(Reading<T> step) throws IOException {
+        try {
+            return step.get();
+        } catch (IOException | UncheckedIOException e) {
+            throw new IOException(
+                    "cannot read %s, so nothing was loaded: %s"
+                            .formatted(sourceName(), Objects.requireNonNullElse(e.getMessage(), "it ends too soon")),
+                    e);
+        }
+    }
+
+    private String sourceName() {
+        return isStandardInput() ? "standard input" : source.toString();
     }
 }

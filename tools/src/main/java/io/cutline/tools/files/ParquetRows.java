@@ -13,7 +13,6 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Timestamp;
-import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -84,10 +83,7 @@ final class ParquetRows implements Rows {
             for (int i = 1; i <= names.size(); i++) {
                 Object value = rows.getObject(i);
                 if (value != null) {
-                    // A Timestamp is in this machine's zone, whose clocks may have skipped that hour.
-                    source.set(
-                            names.get(i - 1),
-                            toJson(value instanceof Timestamp ? rows.getObject(i, LocalDateTime.class) : value));
+                    source.set(names.get(i - 1), toJson(value));
                 }
             }
             return Optional.of(JsonRows.row(++position, source.toString(), ids));

@@ -1,6 +1,8 @@
 package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,66 +10,104 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** Guesses a mapping under which the documents that it was shown can be loaded. */
 final class Proposal {
-    private static final Pattern DATE =
-            Pattern.compile("\\d{4}-\\d\\d-\\d\\d(T\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,9})?)?(Z|[-+]\\d\\d(:\\d\\d)?)?)?");
-
     /** A longer string is taken for prose, which is searched by its words and seldom joined on. */
-    private static final int LONGEST_KEYWORD = 256;
+    static final int LONGEST_KEYWORD = 256;
+
+    /** Later lines can only widen a type. One that fits none is refused, and does not cost the others their column. */
+    private static final int SAMPLE_LINES = 10_000;
+
+    /** A number with more places is a measure or a quotient, which was rounded before. */
+    private static final int PLACES_OF_MONEY = 4;
 
     private static final String UNMAPPED = "";
     private static final Set<String> STRINGS = Set.of("date", "keyword", "text");
+    private static final Map<String, String> NARROWER = Map.of("double", "long", "text", "keyword");
 
-    private final boolean fromCells;
-    private final Map<String, String> declared = new HashMap<>();
+    private final Map<String, String> declared;
+    private final Map<String, String> chosen;
     private final Map<String, Set<String>> seen = new LinkedHashMap<>();
+    private final Map<String, Cell> firstRounded = new HashMap<>();
 
-    /** @param fromCells whether every value was text in the file, and so may be a string if nothing else fits */
-    Proposal(boolean fromCells) {
-        this.fromCells = fromCells;
+    /**
+     * @param declared the types that the file gives
+     * @param chosen those that the user gives
+     */
+    Proposal(Map<String, String> declared, Map<String, String> chosen) {
+        this.declared = declared;
+        this.chosen = chosen;
+        declared.keySet().forEach(name -> seen.put(name, new HashSet<>()));
     }
 
-    static boolean isDate(String text) {
-        return DATE.matcher(text).matches();
+    /** Whether it is a whole number or an amount that a {@code double} would show with other digits. */
+    static boolean isRoundedByDouble(BigDecimal number) {
+        double near = number.doubleValue();
+        return Double.isInfinite(near)
+                || (number.scale() <= PLACES_OF_MONEY
+                        && new BigDecimal(near)
+                                        .round(new MathContext(number.precision()))
+                                        .compareTo(number)
+                                != 0);
     }
 
-    void show(JsonNode document) {
-        show("", document);
+    static Ambiguity rounded(Cell cell) {
+        return new Ambiguity(
+                "%s, with more digits than a double has; give --type '%s=double' to round it, or another type"
+                        .formatted(cell, cell.column()));
     }
 
-    private void show(String prefix, JsonNode object) {
+    void show(long line, JsonNode document) {
+        show(line, "", document);
+    }
+
+    private void show(long line, String prefix, JsonNode object) {
         for (var property : object.properties()) {
             String name = prefix + property.getKey();
-            JsonNode value = fromCells ? Cells.guess(property.getValue().asText()) : property.getValue();
-            boolean blankCell = fromCells && value.asText().isEmpty();
+            JsonNode value = property.getValue();
             if (value.isObject()) {
-                show(name + ".", value);
-            } else if (!value.isNull() && !blankCell) {
-                seen.computeIfAbsent(name, _ -> new HashSet<>()).add(typeOf(value));
+                show(line, name + ".", value);
+            } else if (!value.isNull()
+                    && (line <= SAMPLE_LINES || seen.containsKey(name) || chosen.containsKey(name))) {
+                Set<String> kinds = seen.computeIfAbsent(name, _ -> new HashSet<>());
+                String kind = typeOf(value);
+                if (line <= SAMPLE_LINES || kinds.contains(NARROWER.get(kind))) {
+                    kinds.add(kind);
+                }
+                if (value.isNumber()
+                        && value.decimalValue().precision() > NumbersSeen.ALWAYS_EXACT_DIGITS
+                        && !firstRounded.containsKey(name)
+                        && isRoundedByDouble(value.decimalValue())) {
+                    firstRounded.put(name, new Cell(line, name, value.asText()));
+                }
             }
         }
     }
 
-    /** Takes a file's word for these fields' types. Call it before {@link #show}. */
-    void declare(Map<String, String> types) {
-        declared.putAll(types);
-        types.keySet().forEach(name -> seen.put(name, new HashSet<>()));
-    }
-
     /** Types by dotted name, in the order first seen. */
-    Map<String, String> types() {
+    Map<String, String> types() throws Ambiguity {
+        for (String name : chosen.keySet()) {
+            if (!seen.containsKey(name)) {
+                throw new Ambiguity("--type names " + name + ", and it has no such field");
+            }
+        }
         Map<String, String> types = new LinkedHashMap<>();
-        seen.forEach((name, kinds) -> types.put(name, canBeField(name) ? typeOfField(name, kinds) : UNMAPPED));
-        types.values().removeIf(UNMAPPED::equals);
+        for (String name : seen.keySet()) {
+            String type = typeOfField(name);
+            if (type.equals("double") && !chosen.containsKey(name) && firstRounded.containsKey(name)) {
+                throw rounded(firstRounded.get(name));
+            } else if (!type.equals(UNMAPPED)) {
+                types.put(name, type);
+            }
+        }
         return types;
     }
 
     List<String> unmapped() {
-        Set<String> mapped = types().keySet();
-        return seen.keySet().stream().filter(name -> !mapped.contains(name)).toList();
+        return seen.keySet().stream()
+                .filter(name -> typeOfField(name).equals(UNMAPPED))
+                .toList();
     }
 
     private boolean canBeField(String name) {
@@ -79,17 +119,20 @@ final class Proposal {
                 && Arrays.stream(name.split("\\.", -1)).noneMatch(String::isBlank);
     }
 
-    private String typeOfField(String name, Set<String> kinds) {
+    private String typeOfField(String name) {
+        Set<String> kinds = seen.get(name);
         String type = declared.getOrDefault(name, widest(kinds));
-        return type.equals("keyword") && kinds.contains("text") ? "text" : type;
+        return canBeField(name)
+                ? chosen.getOrDefault(name, type.equals("keyword") && kinds.contains("text") ? "text" : type)
+                : UNMAPPED;
     }
 
-    private String widest(Set<String> kinds) {
-        if (kinds.size() == 1 && !kinds.contains(UNMAPPED)) {
+    private static String widest(Set<String> kinds) {
+        if (kinds.size() == 1) {
             return kinds.iterator().next();
         } else if (kinds.equals(Set.of("long", "double"))) {
             return "double";
-        } else if (fromCells || STRINGS.containsAll(kinds)) {
+        } else if (STRINGS.containsAll(kinds)) {
             return kinds.contains("text") ? "text" : "keyword";
         }
         return UNMAPPED;
@@ -98,7 +141,7 @@ final class Proposal {
     private static String typeOf(JsonNode value) {
         if (value.isTextual()) {
             String plain = value.asText().length() > LONGEST_KEYWORD ? "text" : "keyword";
-            return isDate(value.asText()) ? "date" : plain;
+            return DateSpelling.isIso(value.asText()) ? "date" : plain;
         } else if (value.isIntegralNumber()) {
             return value.canConvertToLong() ? "long" : UNMAPPED;
         } else if (value.isNumber()) {

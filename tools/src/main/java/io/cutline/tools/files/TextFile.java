@@ -4,37 +4,47 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
 
-/** Reads a file as one character a byte, to be decoded piece by piece, so that bad UTF-8 spoils only its own row. */
-final class TextFile {
-    private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
+/** A file of text, which may be gzipped. Bytes that are not of its encoding spoil only their own row. */
+record TextFile(Path path, Charset encoding) {
+    /** Stands for such bytes. It is half of a pair, so no sound text has it alone. */
+    private static final char UNREADABLE = Character.MIN_HIGH_SURROGATE;
 
     private static final String GZIP = "\u001f\u008b";
     private static final int BUFFER_BYTES = 64 << 10;
 
-    private TextFile() {}
-
-    static BufferedReader open(Path file) throws IOException {
-        BufferedReader reader = new BufferedReader(new InputStreamReader(bytes(file), StandardCharsets.ISO_8859_1));
-        reader.mark(BYTE_ORDER_MARK.length());
-        char[] start = new char[BYTE_ORDER_MARK.length()];
-        if (reader.read(start) < start.length || !BYTE_ORDER_MARK.equals(new String(start))) {
-            reader.reset();
+    /** @param unmarked the encoding, unless the file begins with a byte order mark */
+    static TextFile of(Path path, Charset unmarked) throws IOException {
+        try (BOMInputStream in = bytes(path)) {
+            return new TextFile(path, in.hasBOM() ? Charset.forName(in.getBOMCharsetName()) : unmarked);
         }
-        return reader;
     }
 
-    /** Unpacked, if the file is gzip. */
-    static InputStream bytes(Path file) throws IOException {
-        boolean packed = startsWith(file, GZIP);
-        InputStream in = Files.newInputStream(file);
-        return packed ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+    /** Pass what is read through {@link #checked}. */
+    BufferedReader open() throws IOException {
+        return new BufferedReader(new InputStreamReader(
+                bytes(path),
+                encoding.newDecoder()
+                        .onMalformedInput(CodingErrorAction.REPLACE)
+                        .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                        .replaceWith(String.valueOf(UNREADABLE))));
+    }
+
+    private static BOMInputStream bytes(Path path) throws IOException {
+        boolean packed = startsWith(path, GZIP);
+        InputStream in = Files.newInputStream(path);
+        return BOMInputStream.builder()
+                .setInputStream(packed ? new GZIPInputStream(in, BUFFER_BYTES) : in)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
     }
 
     static boolean startsWith(Path file, String magic) throws IOException {
@@ -44,8 +54,8 @@ final class TextFile {
     }
 
     /** The first character that is not blank, or -1. */
-    static int firstMark(Path file) throws IOException {
-        try (BufferedReader reader = open(file)) {
+    int firstMark() throws IOException {
+        try (BufferedReader reader = open()) {
             int next = reader.read();
             while (Character.isWhitespace(next)) {
                 next = reader.read();
@@ -54,15 +64,15 @@ final class TextFile {
         }
     }
 
-    /** Throws {@link IllegalArgumentException} unless the piece is UTF-8. */
-    static String decode(String piece) {
-        try {
-            return StandardCharsets.UTF_8
-                    .newDecoder()
-                    .decode(ByteBuffer.wrap(piece.getBytes(StandardCharsets.ISO_8859_1)))
-                    .toString();
-        } catch (CharacterCodingException e) {
-            throw new IllegalArgumentException("not UTF-8", e);
+    private static boolean isSound(String piece) {
+        return piece.indexOf(UNREADABLE) < 0 || piece.codePoints().noneMatch(point -> point == UNREADABLE);
+    }
+
+    /** Throws {@link IllegalArgumentException} unless all of the piece's bytes were of the encoding. */
+    String checked(String piece) {
+        if (!isSound(piece)) {
+            throw new IllegalArgumentException("not " + encoding + "; give --encoding, such as windows-1252");
         }
+        return piece;
     }
 }

@@ -1,0 +1,111 @@
+package io.cutline.tools.files;
+
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Sees every cell of one column of CSV, and then says how to read them, or what it cannot tell. */
+final class ColumnSurvey {
+    private static final Set<String> NUMBER_TYPES = Set.of(
+            "long", "integer", "short", "byte", "unsigned_long", "double", "float", "half_float", "scaled_float");
+
+    /** A capital F alone is more often a grade or a sex. */
+    private static final Pattern BOOLEAN = Pattern.compile("t|f|(?i:true|false)");
+
+    private static final Pattern CODE = Pattern.compile("(?=\\D*\\d)[+\\w][-\\w/ ]*\\w");
+    private static final Pattern ADDRESS = Pattern.compile("[12]\\d\\d(\\.[12]\\d\\d){3}");
+
+    /** A number with a currency, a unit or an accountant's sign. */
+    private static final Pattern AMOUNT = Pattern.compile(
+            "(?=.*[-%(\\p{Sc}\\p{L}])\\(?[-+\u2212]?(\\p{Sc}\\h?-?)?\\d[\\d.,'\u00a0\u202f]*(\\h?[%\\p{Sc}]|\\h\\p{Ll}{1,3}|\\h\\p{Lu}{3})?[-)]?");
+
+    /** How PostgreSQL and MySQL write NULL between tabs. */
+    private static final String DUMPED_NULL = "\\N";
+
+    /** So few words among numbers or dates stand for missing values, however often they come. */
+    private static final int FEW_WORDS = 2;
+
+    private final String name;
+    private final NumbersSeen numbers;
+    private final DatesSeen dates;
+    private final Set<String> someWords = new HashSet<>();
+    private long booleans;
+    private long words;
+    private boolean onlyCodes = true;
+    private boolean onlyAmounts = true;
+    private boolean hasProse;
+    private Cell firstWord;
+    private Cell firstDumpedNull;
+
+    ColumnSurvey(String name, FileOptions options) {
+        this.name = name;
+        this.numbers = new NumbersSeen(options.decimal);
+        this.dates = new DatesSeen(options.dates);
+    }
+
+    void add(long line, String spelled) {
+        String text = spelled.strip();
+        var cell = new Cell(line, name, text);
+        hasProse |= spelled.length() > Proposal.LONGEST_KEYWORD;
+        if (text.isEmpty()) {
+            return;
+        }
+        if (!Character.isLetter(text.charAt(0)) && !ADDRESS.matcher(text).matches() && numbers.add(cell)) {
+            dates.addNumber(cell);
+        } else if (BOOLEAN.matcher(text).matches()) {
+            booleans++;
+        } else if (!dates.add(cell)) {
+            words++;
+            firstWord = firstWord == null ? cell : firstWord;
+            firstDumpedNull = firstDumpedNull == null && text.equals(DUMPED_NULL) ? cell : firstDumpedNull;
+            onlyCodes = onlyCodes && CODE.matcher(text).matches();
+            onlyAmounts = onlyAmounts && AMOUNT.matcher(text).matches();
+            if (someWords.size() <= FEW_WORDS) {
+                someWords.add(text);
+            }
+        }
+    }
+
+    NumbersSeen numbers() {
+        return numbers;
+    }
+
+    /** See {@link NumbersSeen#mark} for the marks. */
+    CsvColumn settle(Optional<String> knownType, DecimalMark usual, Optional<DecimalMark> ofFile) throws Ambiguity {
+        String type = knownType.isPresent() ? knownType.get() : guess(usual, ofFile);
+        return switch (type) {
+            case "boolean" -> CsvColumn.ofBooleans(name);
+            case "date", "date_nanos" -> CsvColumn.ofDates(name, dates.spellings());
+            default ->
+                NUMBER_TYPES.contains(type)
+                        ? CsvColumn.ofNumbers(name, type, numbers.mark(usual, ofFile))
+                        : CsvColumn.ofText(type);
+        };
+    }
+
+    private String guess(DecimalMark usual, Optional<DecimalMark> ofFile) throws Ambiguity {
+        long values = numbers.count() + dates.count();
+        if (words == 0 && booleans == 0 && values > 0) {
+            return dates.count() > 0 ? "date" : numbers.type(numbers.mark(usual, ofFile));
+        } else if (words == 0 && booleans > 0 && values == 0) {
+            return "boolean";
+        } else if (firstDumpedNull != null) {
+            throw missingOrText(firstDumpedNull, "as a database writes NULL");
+        } else if (words > 0 && onlyAmounts) {
+            throw new Ambiguity(
+                    "%s, a number with a sign or a unit that no column can hold; save it as a plain number, or give %s"
+                            .formatted(firstWord, firstWord.asText()));
+        }
+        boolean allCodes = onlyCodes && numbers.arePlain() && dates.count() == 0;
+        if (words > 0 && values > 0 && !allCodes && (values >= words || someWords.size() <= FEW_WORDS)) {
+            throw missingOrText(firstWord, "among " + (dates.count() > 0 ? "dates" : "numbers"));
+        }
+        return hasProse ? "text" : "keyword";
+    }
+
+    private static Ambiguity missingOrText(Cell cell, String where) {
+        return new Ambiguity("%s, %s; give it to --null if it stands for no value, or give %s"
+                .formatted(cell, where, cell.asText()));
+    }
+}

@@ -1,0 +1,178 @@
+package io.cutline.tools.files;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.csv.QuoteMode;
+
+/**
+ * How a file's text falls into cells. It is found by parsing the file in each way, so that a file which two ways fit is noticed.
+ *
+ * @param skip lines above the header
+ * @param padded whether spaces follow each delimiter, and so are no part of the cells
+ */
+record CsvLayout(TextFile file, int skip, char delimiter, boolean quoted, boolean padded) {
+    private static final String DELIMITERS = ",;\t|";
+    private static final int SAMPLE_ROWS = 1_000;
+    private static final Pattern EXCEL_HINT = Pattern.compile("\"?sep=(.)\"?");
+    private static final Pattern ENCLOSED = Pattern.compile("\"(?:[^\"]++|\"\")*+\"");
+
+    /** @param usual the delimiter of a file with one column */
+    static CsvLayout of(TextFile file, FileOptions options, char usual) throws IOException {
+        Optional<Character> named = options.delimiter;
+        int skip = 0;
+        String header;
+        try (BufferedReader lines = file.open()) {
+            for (header = lines.readLine(); header != null; header = lines.readLine(), skip++) {
+                Matcher hint = EXCEL_HINT.matcher(header);
+                if (hint.matches()) {
+                    named = Optional.of(named.orElse(hint.group(1).charAt(0)));
+                } else if (skip >= options.skip && !header.isBlank()) {
+                    break;
+                }
+            }
+        }
+        char delimiter = named.isPresent() ? named.get() : findDelimiter(file, skip, usual);
+        boolean padded = header != null
+                && !Character.isWhitespace(delimiter)
+                && header.indexOf(delimiter) >= 0
+                && header.replace(delimiter + " ", "").indexOf(delimiter) < 0;
+        boolean quoted = options.quotes.isPresent()
+                ? options.quotes.get()
+                : delimiter != '\t' || new CsvLayout(file, skip, delimiter, false, false).hasQuotedCells();
+        return new CsvLayout(file, skip, delimiter, quoted, padded);
+    }
+
+    /** A cell that is empty and has no quotes is null. */
+    CSVParser open() throws IOException {
+        BufferedReader reader = file.open();
+        for (int i = 0; i < skip; i++) {
+            reader.readLine();
+        }
+        CSVFormat.Builder format =
+                CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(padded);
+        return (quoted
+                        ? format.setQuoteMode(QuoteMode.ALL_NON_NULL)
+                        : format.setQuote(null).setNullString(""))
+                .get()
+                .parse(reader);
+    }
+
+    static boolean isBlankLine(CSVRecord cells) {
+        return cells.size() == 1 && (cells.get(0) == null || cells.get(0).isBlank());
+    }
+
+    private static char findDelimiter(TextFile file, int skip, char usual) throws IOException {
+        List<Character> inHeader = new ArrayList<>();
+        List<Character> fitting = new ArrayList<>();
+        List<Character> belowHeader = new ArrayList<>();
+        for (char each : DELIMITERS.toCharArray()) {
+            List<Integer> widths = new CsvLayout(file, skip, each, each != '\t', each != '\t').firstWidths();
+            int header = widths.isEmpty() ? 1 : widths.getFirst();
+            if (header > 1) {
+                inHeader.add(each);
+                if (2 * widths.stream().filter(width -> width == header).count() > widths.size()) {
+                    fitting.add(each);
+                }
+            } else if (2
+                            * widths.stream()
+                                    .filter(width -> width > 1 && width.equals(widths.getLast()))
+                                    .count()
+                    > widths.size()) {
+                belowHeader.add(each);
+            }
+        }
+        List<Character> likely = fitting.isEmpty() ? inHeader : fitting;
+        if (likely.size() > 1) {
+            throw new Ambiguity("both '%s' and '%s' could part its cells; give --delimiter"
+                    .formatted(likely.get(0), likely.get(1)));
+        } else if (likely.isEmpty() && !belowHeader.isEmpty()) {
+            throw new Ambiguity(
+                    "line %d names one column, but '%s' parts the lines below it; give --skip with the number of lines above the header, or --delimiter"
+                            .formatted(skip + 1, belowHeader.getFirst()));
+        }
+        return likely.isEmpty() ? usual : likely.getFirst();
+    }
+
+    /** How many cells the first rows have, as far as they can be parsed. */
+    private List<Integer> firstWidths() throws IOException {
+        List<Integer> widths = new ArrayList<>();
+        try (CSVParser rows = open()) {
+            rows.stream().filter(row -> !isBlankLine(row)).limit(SAMPLE_ROWS).forEach(row -> widths.add(row.size()));
+        } catch (UncheckedIOException e) {
+            requireBadQuoting(e);
+        }
+        return widths;
+    }
+
+    /** Between tabs, spreadsheets put some cells in quotes, and databases write a quote as any other character. */
+    private boolean hasQuotedCells() throws IOException {
+        Cell enclosed = null;
+        Cell leftOpen = null;
+        boolean needsQuotes = false;
+        boolean even = true;
+        int width = 0;
+        try (CSVParser rows = open()) {
+            for (CSVRecord row : rows) {
+                width = width == 0 ? row.size() : width;
+                even &= row.size() == width || isBlankLine(row);
+                for (int i = 0; i < row.size(); i++) {
+                    String text = row.get(i);
+                    if (text == null || !text.startsWith("\"")) {
+                        continue;
+                    }
+                    var cell = new Cell(skip + row.getRecordNumber(), "column " + (i + 1), text);
+                    if (ENCLOSED.matcher(text).matches()) {
+                        enclosed = enclosed == null ? cell : enclosed;
+                        needsQuotes |= row.getRecordNumber() == 1 || text.contains("\"\"");
+                    } else if (leftOpen == null) {
+                        leftOpen = cell;
+                    }
+                }
+            }
+        }
+        if (leftOpen == null && (enclosed == null || needsQuotes)) {
+            return needsQuotes;
+        } else if (leftOpen != null && even && width > 1 && !needsQuotes) {
+            return false;
+        } else if (leftOpen != null && !even && new CsvLayout(file, skip, delimiter, true, false).isEven()) {
+            return true;
+        }
+        throw new Ambiguity((leftOpen == null ? enclosed : leftOpen)
+                + ", whose quote may enclose the text or be part of it; give --quotes or --no-quotes");
+    }
+
+    /** Whether all rows are of one width, and no cell holds what looks like further rows. */
+    private boolean isEven() throws IOException {
+        try (CSVParser rows = open()) {
+            return rows.stream()
+                            .filter(row -> !isBlankLine(row))
+                            .map(row -> row.stream().anyMatch(this::spansRows) ? -1 : row.size())
+                            .distinct()
+                            .count()
+                    == 1;
+        } catch (UncheckedIOException e) {
+            requireBadQuoting(e);
+            return false;
+        }
+    }
+
+    private boolean spansRows(String cell) {
+        return cell != null && cell.indexOf(delimiter) >= 0 && cell.lines().count() > 1;
+    }
+
+    private static void requireBadQuoting(UncheckedIOException failure) throws IOException {
+        if (!(failure.getCause() instanceof CSVException)) {
+            throw failure.getCause();
+        }
+    }
+}

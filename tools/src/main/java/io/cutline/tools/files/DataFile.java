@@ -1,0 +1,67 @@
+package io.cutline.tools.files;
+
+import io.cutline.tools.client.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** A file of any format that {@code load} takes. */
+interface DataFile {
+    /** The mapping of a new index for it. */
+    Proposal propose() throws IOException;
+
+    Rows open(Ids ids) throws IOException;
+
+    /**
+     * @param name as the user gave it, for its ending
+     * @param mapped the types of the index, if that exists
+     */
+    static DataFile of(Path path, String name, FileOptions options, Optional<Map<String, String>> mapped)
+            throws IOException {
+        if (TextFile.startsWith(path, "PK\3\4") || TextFile.startsWith(path, "\u00d0\u00cf\u0011\u00e0")) {
+            throw new IOException("it is a workbook or a zip archive; save the sheet as CSV, or unpack it");
+        }
+        String ending = name.toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "").replaceFirst(".*\\.", "");
+        TextFile text = TextFile.of(path, options.encoding);
+        if (options.delimiter.isEmpty() && !ending.matches("[ct]sv")) {
+            if (TextFile.startsWith(path, ParquetRows.MAGIC)) {
+                return new Typed(ids -> new ParquetRows(path, ids), options.types);
+            }
+            int first = text.firstMark();
+            if (first == '[') {
+                return new Typed(ids -> new JsonArrayRows(text, ids), options.types);
+            } else if (first == '{' || ending.contains("json")) {
+                return new Typed(ids -> new JsonRows(text, ids), options.types);
+            }
+        }
+        CsvLayout layout = CsvLayout.of(text, options, ending.equals("tsv") ? '\t' : ',');
+        return new CsvFile(layout, options, mapped.orElse(options.types), mapped.isEmpty());
+    }
+
+    interface Opener {
+        Rows open(Ids ids) throws IOException;
+    }
+
+    /** A file whose values have types of their own. */
+    record Typed(Opener opener, Map<String, String> chosen) implements DataFile {
+        @Override
+        public Proposal propose() throws IOException {
+            try (Rows rows = open(new Ids.ByLine(""))) {
+                var proposal = new Proposal(rows.declaredTypes(), chosen);
+                for (var row = rows.next(); row.isPresent(); row = rows.next()) {
+                    if (row.get() instanceof Row.Document document) {
+                        proposal.show(document.line(), Json.parseExactly(document.source()));
+                    }
+                }
+                return proposal;
+            }
+        }
+
+        @Override
+        public Rows open(Ids ids) throws IOException {
+            return opener.open(ids);
+        }
+    }
+}

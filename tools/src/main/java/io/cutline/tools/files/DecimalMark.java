@@ -1,0 +1,44 @@
+package io.cutline.tools.files;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The two ways to spell a number: {@code 1,234.5} and {@code 1.234,5}. */
+enum DecimalMark {
+    POINT('.', ','),
+    COMMA(',', '.');
+
+    private static final Pattern NOT_A_DIGIT = Pattern.compile("\\D");
+
+    private final char mark;
+    private final Pattern number;
+
+    DecimalMark(char mark, char thousands) {
+        this.mark = mark;
+        // No number begins with a spare zero or a plus, or has plain spaces, since postcodes and telephone numbers do.
+        this.number = Pattern.compile(
+                "([-\u2212])?(?=[%s]?\\d)(?:(0|[1-9]\\d{0,300})|([1-9]\\d{0,2}(?:[%s'\u2019\u00a0\u202f]\\d{3}){1,100}))?"
+                                .formatted(mark, thousands)
+                        + "(?:[%s](\\d{1,300}))?([eE][-+]?\\d{1,3})?".formatted(mark));
+    }
+
+    /** The number as JSON spells it, with every digit. */
+    Optional<String> read(String cell) {
+        Matcher parts = number.matcher(cell);
+        if (!parts.matches()) {
+            return Optional.empty();
+        }
+        String whole = parts.group(3) == null
+                ? parts.group(2)
+                : NOT_A_DIGIT.matcher(parts.group(3)).replaceAll("");
+        return Optional.of((parts.group(1) == null ? "" : "-")
+                + (whole == null ? "0" : whole)
+                + (parts.group(4) == null ? "" : "." + parts.group(4))
+                + (parts.group(5) == null ? "" : parts.group(5)));
+    }
+
+    boolean isIn(String cell) {
+        return cell.indexOf(mark) >= 0;
+    }
+}

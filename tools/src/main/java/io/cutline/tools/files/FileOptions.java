@@ -1,0 +1,74 @@
+package io.cutline.tools.files;
+
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** What a user can say of a file. None is needed unless {@code load} finds the file ambiguous, and asks for it. */
+final class FileOptions {
+    @Option(
+            names = "--type",
+            paramLabel = "FIELD=TYPE",
+            showDefaultValue = Visibility.NEVER,
+            description = "The type of a field in a new index, in place of the guess.")
+    Map<String, String> types = new LinkedHashMap<>();
+
+    @Option(names = "--encoding", paramLabel = "NAME", description = "Of text that has no byte order mark.")
+    Charset encoding = StandardCharsets.UTF_8;
+
+    @Option(
+            names = "--delimiter",
+            paramLabel = "CHAR",
+            showDefaultValue = Visibility.NEVER,
+            description = "Reads CSV with this between cells.")
+    Optional<Character> delimiter = Optional.empty();
+
+    @Option(
+            names = "--quotes",
+            negatable = true,
+            showDefaultValue = Visibility.NEVER,
+            description = "Whether quotes enclose cells, or are text like any other.")
+    Optional<Boolean> quotes = Optional.empty();
+
+    @Option(names = "--skip", paramLabel = "N", description = "Lines above the header.")
+    int skip;
+
+    @Option(
+            names = "--null",
+            paramLabel = "TEXT",
+            showDefaultValue = Visibility.NEVER,
+            description = "A cell that stands for no value, such as #N/A.")
+    Set<String> nulls = new HashSet<>();
+
+    @Option(
+            names = "--decimal",
+            paramLabel = "point|comma",
+            showDefaultValue = Visibility.NEVER,
+            description = "The mark before a number's fraction. The other one parts thousands.")
+    Optional<DecimalMark> decimal = Optional.empty();
+
+    @Option(
+            names = "--date-format",
+            paramLabel = "PATTERN",
+            converter = DatePattern.class,
+            showDefaultValue = Visibility.NEVER,
+            description =
+                    "Of days that are not ISO 8601, such as d/M/yyyy. A time may follow. Or epoch_millis, or epoch_second.")
+    List<DateSpelling> dates = new ArrayList<>();
+
+    static final class DatePattern implements ITypeConverter<DateSpelling> {
+        @Override
+        public DateSpelling convert(String pattern) {
+            return DateSpelling.of(pattern);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.cutline.tools.files;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A reading of a file to its end, before anything is changed.
+ *
+ * @param lines the line of its last row
+ * @param sample some of its shorter rows, from all over it
+ */
+record Rehearsal(long lines, List<Row.Document> sample) {
+    private static final int SAMPLE_ROWS = 20;
+    private static final int LONGEST_SAMPLED = 32 << 10;
+
+    /** @param replacing whether a row is to replace the document that has its id, so that no two rows may share one */
+    static Rehearsal of(DataFile file, Ids ids, boolean replacing) throws IOException {
+        List<Row.Document> sample = new ArrayList<>();
+        var lot = new Random(0);
+        LongStream.Builder idHashes = LongStream.builder();
+        long last = 0;
+        long good = 0;
+        long bad = 0;
+        String firstFault = null;
+        try (Rows rows = file.open(ids)) {
+            for (var row = rows.next(); row.isPresent(); row = rows.next()) {
+                last = row.get().line();
+                switch (row.get()) {
+                    case Row.Rejected(long line, String reason) ->
+                        firstFault = bad++ == 0 ? "line " + line + ": " + reason : firstFault;
+                    case Row.Document document -> {
+                        offer(sample, document, lot.nextLong(++good));
+                        if (replacing) {
+                            idHashes.add(hash(document.id()));
+                        }
+                    }
+                }
+            }
+        }
+        if (bad > good) {
+            throw new IOException("%,d of its %,d rows are bad, from %s".formatted(bad, bad + good, firstFault));
+        }
+        requireDistinctIds(file, ids, idHashes.build().sorted().toArray());
+        return new Rehearsal(last, sample);
+    }
+
+    private static void offer(List<Row.Document> sample, Row.Document document, long place) {
+        if (document.source().length() > LONGEST_SAMPLED) {
+            return;
+        }
+        if (sample.size() < SAMPLE_ROWS) {
+            sample.add(document);
+        } else if (place < SAMPLE_ROWS) {
+            sample.set((int) place, document);
+        }
+    }
+
+    /** Only the ids whose hashes repeat are ever in memory. */
+    private static void requireDistinctIds(DataFile file, Ids ids, long[] sortedHashes) throws IOException {
+        Set<Long> repeated = IntStream.range(1, sortedHashes.length)
+                .filter(i -> sortedHashes[i] == sortedHashes[i - 1])
+                .mapToObj(i -> sortedHashes[i])
+                .collect(Collectors.toSet());
+        if (repeated.isEmpty()) {
+            return;
+        }
+        Map<String, Long> lines = new HashMap<>();
+        try (Rows rows = file.open(ids)) {
+            for (var row = rows.next(); row.isPresent(); row = rows.next()) {
+                if (row.get() instanceof Row.Document document && repeated.contains(hash(document.id()))) {
+                    Long earlier = lines.put(document.id(), document.line());
+                    if (earlier != null) {
+                        throw new Ambiguity("lines %d and %d both have the id %s, so one would replace the other"
+                                .formatted(earlier, document.line(), document.id()));
+                    }
+                }
+            }
+        }
+    }
+
+    private static long hash(String id) {
+        return ByteBuffer.wrap(Sha256.start().digest(id.getBytes(StandardCharsets.UTF_8)))
+                .getLong();
+    }
+}

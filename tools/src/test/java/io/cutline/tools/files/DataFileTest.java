@@ -1,0 +1,162 @@
+package io.cutline.tools.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** A file as people save it is read as a clean one is, or is refused with its ambiguity. */
+class DataFileTest {
+    private static final String CLEAN = "{name=keyword, price=double, units=long, day=date}"
+            + " {'name':'Müller','price':1234.5,'units':12000,'day':'2024-03-04'}"
+            + " {'name':'Cole','price':-19.99,'units':3,'day':'2024-12-25'}";
+
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,price,units,day\nMüller,1234.5,12000,2024-03-04\nCole,-19.99,3,2024-12-25\n",
+                "name;price;units;day\r\nMüller;1.234,5;12.000;04.03.2024\r\nCole;-19,99;3;25.12.2024\r\n;;;\r\n",
+                "sep=|\nname|price|units|day\nMüller|1234.5|12000|4 Mar 2024\nCole|\u221219.99|3|25 Dec 2024",
+                "name,price,units,day,\nMüller,\"1,234.5\",\"12,000\",3/4/2024,\n,,,,\n  \nCole,-19.99,3,12/25/2024,\n",
+                "name, price, units, day\n\"Müller\", 1234.5, 12000, 2024/03/04\nCole, -19.99, 3, 2024/12/25\n",
+                "\nname \tprice \tunits\tday\nMüller\t 1234.5 \t12000\t2024-03-04\nCole\t-19.99\t3\t20241225\n",
+                "\"name\"\tprice\tunits\tday\n\"Müller\"\t1234.5\t12000\t4/3/2024\n\"Cole\"\t-19.99\t3\t25/12/2024\n"
+            })
+    void oneTableIsReadAlikeHoweverItIsSaved(String text) throws IOException {
+        assertThat(read(text, "")).isEqualTo(CLEAN);
+        assertThat(read(text.getBytes(StandardCharsets.UTF_16), "", Optional.empty()))
+                .isEqualTo(CLEAN);
+    }
+
+    static Stream<Arguments> clear() {
+        return Stream.of(
+                arguments(
+                        "v\tn\n\"Jumbo\t1\npipe 7\"\t2\n",
+                        "{v=keyword, n=long} {'v':'\\'Jumbo','n':1} {'v':'pipe 7\\'','n':2}"),
+                arguments("v\tn\n\"a\nb\"\t1\n\"7\"\"\"\t\n", "{v=keyword, n=long} {'v':'a\\nb','n':1} {'v':'7\\''}"),
+                arguments("v\n1E5\nA7\n12\n", "{v=keyword} {'v':'1E5'} {'v':'A7'} {'v':'12'}"),
+                arguments("v\n1e+05\n1.10\n", "{v=double} {'v':1e+05} {'v':1.10}"),
+                arguments("v\nF\nF\n", "{v=keyword} {'v':'F'} {'v':'F'}"),
+                arguments("v\n12345678901234567890\n", "{v=keyword} {'v':'12345678901234567890'}"),
+                arguments("v;w\n192.168.100.200;1,5\n", "{v=keyword, w=double} {'v':'192.168.100.200','w':1.5}"),
+                arguments(
+                        "v\n1/31/2024 1:05 PM\n2/1/2024 23:00:01+01:00\n",
+                        "{v=date} {'v':'2024-01-31T13:05:00Z'} {'v':'2024-02-01T22:00:01Z'}"),
+                arguments("v\n4 May 2024\n", "{v=date} {'v':'2024-05-04'}"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("clear")
+    void whatAFileShowsIsNotAsked(String text, String expected) throws IOException {
+        assertThat(read(text, "")).isEqualTo(expected);
+    }
+
+    static Stream<Arguments> ambiguous() {
+        return Stream.of(
+                arguments("v\n1E5\n7\n", "line 2 has \"1E5\" in v", "--type v=keyword", "{'v':'1E5'}"),
+                arguments("v\n1.1\n1.10\n", "line 3 has \"1.10\" in v", "--type v=keyword", "{'v':'1.10'}"),
+                arguments("v\n1.5\n9007199254740993\n", "more digits", "--type v=keyword", "{'v':'9007199254740993'}"),
+                arguments("{\"v\":1.5}\n{\"v\":9007199254740993}", "more digits", "--type v=double", "{v=double}"),
+                arguments("n;v\n1;12.000\n", "line 2 has \"12.000\" in v", "--decimal COMMA", "'v':12000}"),
+                arguments("n,v\n1,12.000\n", "line 2 has \"12.000\" in v", "--decimal POINT", "'v':12.000}"),
+                arguments("n,v\n1,\"1,2\"\n", "line 2 has \"1,2\" in v", "--decimal COMMA", "'v':1.2}"),
+                arguments(
+                        "v\n900.5\n#N/A\n10000\n", "line 3 has \"#N/A\"", "--null #N/A", "{v=double} {'v':900.5} {} "),
+                arguments("n\tv\n1\ta\n2\t\\N\n", "line 3", "--null \\N", "{'n':2}"),
+                arguments("v\n$5\n(7)\n", "line 2 has \"$5\"", "--type v=keyword", "{'v':'$5'}"),
+                arguments("v\n3/4/2024\n", "'d/M/yyyy' or 'M/d/yyyy'", "--date-format d/M/yyyy", "{'v':'2024-04-03'}"),
+                arguments("v\n12/31/99\n", "'M/d/yy'", "--date-format M/d/yy", "{'v':'1999-12-31'}"),
+                arguments("a;b,c\nx;1,5\n", "both ',' and ';'", "--delimiter ;", "'b,c':1.5"),
+                arguments("Report\na;b\n1;2\n3;4\n", "line 1 names one column", "--skip 1", "{'a':1,'b':2}"),
+                arguments("Report,\na,b\n1,2\n", "line 1 gives no name", "--skip 1", "{'a':1,'b':2}"),
+                arguments("n\tv\n1\t\"Jumbo\"\n", "line 2", "--no-quotes", "'v':'\\'Jumbo\\''"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("ambiguous")
+    void anAmbiguityIsNamedWithTheOptionThatSettlesIt(String text, String cause, String option, String settled)
+            throws IOException {
+        assertThatIOException().isThrownBy(() -> read(text, "")).withMessageContainingAll(cause, option.split(" ")[0]);
+        assertThat(read(text, option)).contains(settled);
+    }
+
+    @Test
+    void aLateValueWidensItsColumn() throws IOException {
+        assertThat(read("v,w\n" + "100,80331\n".repeat(11_000) + "19.99,01067\n", ""))
+                .startsWith("{v=double, w=keyword}")
+                .endsWith("{'v':19.99,'w':'01067'}");
+        assertThat(read("{\"v\":100}\n".repeat(11_000) + "{\"v\":19.99}\n{\"v\":[]}", ""))
+                .startsWith("{v=double}");
+    }
+
+    @Test
+    void aNumberInAMappedDateIsReadOnlyIfItShowsWhatItCounts() throws IOException {
+        assertThat(readAsDates("v\n20240106\n")).endsWith("{'v':'2024-01-06'}");
+        assertThat(readAsDates("v\n1704499200000\n0\n"))
+                .endsWith("{'v':'2024-01-06T00:00:00Z'} {'v':'1970-01-01T00:00:00Z'}");
+        assertThatIOException().isThrownBy(() -> readAsDates("v\n45297\n")).withMessageContaining("--date-format");
+    }
+
+    @Test
+    void otherEncodingsAreNamedByTheUser() throws IOException {
+        byte[] bytes = "v\nMüller €\n".getBytes(Charset.forName("windows-1252"));
+        assertThatIOException()
+                .isThrownBy(() -> read(bytes, "", Optional.empty()))
+                .withMessageContaining("--encoding");
+        assertThat(read(bytes, "--encoding windows-1252", Optional.empty())).endsWith("{'v':'Müller €'}");
+    }
+
+    @Test
+    void whatIsNoPlainTableIsRefused() {
+        assertThatIOException()
+                .isThrownBy(() -> read("k,v\na,1.5\nb,2\nTotal,3.5\n", ""))
+                .withMessageContaining("line 4 is the total");
+        assertThatIOException().isThrownBy(() -> read("PK\3\4", "")).withMessageContaining("workbook");
+    }
+
+    private String readAsDates(String text) throws IOException {
+        return read(text.getBytes(StandardCharsets.UTF_8), "", Optional.of(Map.of("v", "date")));
+    }
+
+    private String read(String text, String option) throws IOException {
+        return read(text.getBytes(StandardCharsets.UTF_8), option, Optional.empty());
+    }
+
+    /** The types, and then each row. */
+    private String read(byte[] bytes, String option, Optional<Map<String, String>> mapped) throws IOException {
+        FileOptions options =
+                CommandLine.populateCommand(new FileOptions(), option.isEmpty() ? new String[0] : option.split(" "));
+        DataFile file = DataFile.of(Files.write(dir.resolve("file"), bytes), "-", options, mapped);
+        Ids ids = new Ids.ByLine("");
+        Rehearsal.of(file, ids, false);
+        var seen = new StringJoiner(" ").add(file.propose().types().toString());
+        try (Rows rows = file.open(ids)) {
+            for (var row = rows.next(); row.isPresent(); row = rows.next()) {
+                seen.add(
+                        row.get() instanceof Row.Document document
+                                ? document.source()
+                                : row.get().toString());
+            }
+        }
+        return seen.toString().replace('"', '\'');
+    }
+}
