@@ -1,12 +1,9 @@
 package io.cutline.shard;
 
 import io.cutline.core.data.Mapping;
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * One replica of one shard. Replicas that apply the same log entries give the same results and the same numbers.
@@ -66,14 +63,6 @@ public interface Shard extends AutoCloseable {
     /** Makes every entry applied so far durable. Slow, but holds up neither writes nor readers. Free when nothing has changed. */
     void commit() throws IOException;
 
-    /**
-     * For before a commit that nobody is waiting for. A node's shards flush for those one at a time. The turn passes on when the
-     * commit has only its syncs left, or when the result is closed.
-     */
-    default Closeable awaitFlushTurn() {
-        return () -> {};
-    }
-
     /** Keeps the files of the last commit from being deleted. Copied into an empty folder, they open as this shard. */
     CommitFiles pinCommit() throws IOException;
 
@@ -84,15 +73,6 @@ public interface Shard extends AutoCloseable {
         @Override
         void close();
     }
-
-    /**
-     * Renames the shard's folder, within its file system. The shard stays open, with its readers, leases and caches. The caller
-     * syncs the two folders that held and hold the name.
-     *
-     * @param group takes the place of that in its settings
-     * @param onFailure takes the place of the one that it was opened with
-     */
-    void moveTo(Path folder, int group, Consumer<IOException> onFailure) throws IOException;
 
     /** Reads the last commit against its checksums. */
     void verify() throws IOException;

@@ -1,11 +1,7 @@
 package io.cutline.shard;
 
-<<<<<<< HEAD
 import io.cutline.core.data.Mapping;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.shard.column.Dictionaries;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;

@@ -16,6 +16,7 @@ public sealed interface Write {
             case Create create -> List.of(create.source());
             case Update update ->
                 update.upsert().map(upsert -> List.of(update.doc(), upsert)).orElseGet(() -> List.of(update.doc()));
+            case UpdateBySpelling update -> update.request().sources();
             case Delete _ -> List.of();
         };
     }
@@ -40,9 +41,27 @@ public sealed interface Write {
         }
     }
 
-    /** Merges {@code doc} into the document. If there is none, adds {@code upsert} or fails. */
+    /**
+     * Merges {@code doc} into the document, by path. If there is none, adds {@code upsert} or fails.
+     *
+     * @param detectNoop whether nothing is written if nothing would change
+     */
+    @Tag(80)
+    record Update(String id, byte[] doc, Optional<byte[]> upsert, Optional<Expected> expected, boolean detectNoop)
+            implements Write {
+        public Update(String id, byte[] doc, Optional<byte[]> upsert, Optional<Expected> expected) {
+            this(id, doc, upsert, expected, false);
+        }
+    }
+
+    /** An update in a log of format 4, whose replay must give what its first run gave. Only keys that are spelled alike merge. */
     @Tag(2)
-    record Update(String id, byte[] doc, Optional<byte[]> upsert, Optional<Expected> expected) implements Write {}
+    record UpdateBySpelling(String id, byte[] doc, Optional<byte[]> upsert, Optional<Expected> expected)
+            implements Write {
+        public Update request() {
+            return new Update(id, doc, upsert, expected);
+        }
+    }
 
     @Tag(3)
     record Delete(

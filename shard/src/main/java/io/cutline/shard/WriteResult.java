@@ -22,6 +22,10 @@ public sealed interface WriteResult {
     @Tag(1)
     record NothingToDelete(Optional<Version> deleted) implements WriteResult {}
 
+    /** An update found its values there already. The document keeps this version. */
+    @Tag(80)
+    record Unchanged(Version version) implements WriteResult {}
+
     /** A code with a 4xx status means not applied; one with a 5xx status means unknown. */
     @Tag(2)
     record Failed(ErrorCode code, String reason) implements WriteResult {}

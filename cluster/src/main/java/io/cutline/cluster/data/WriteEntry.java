@@ -39,15 +39,10 @@ record WriteEntry(long timeMillis, Optional<Mapping> mapping, List<Part> parts) 
 
     /** Roughly what a write adds to an entry. */
     static int sizeOf(Write write) {
-        return 64
-                + write.id().length()
-                + switch (write) {
-                    case Write.Index put -> put.source().length;
-                    case Write.Create create -> create.source().length;
-                    case Write.Update update ->
-                        update.doc().length
-                                + update.upsert().map(source -> source.length).orElse(0);
-                    case Write.Delete _ -> 0;
-                };
+        int bytes = 64 + write.id().length();
+        for (byte[] source : write.sources()) {
+            bytes += source.length;
+        }
+        return bytes;
     }
 }

@@ -5,7 +5,8 @@ import io.cutline.core.wire.Tag;
 /** What a mapping may say of a field beside its type. Each changes which value a source gives, so none can be changed later. */
 public enum FieldOption {
     /**
-     * Takes a value of another kind, such as "5" for a number. A field that was mapped before this option existed lacks it, so
+     * Takes a value of another kind, such as "5" for a number, if that loses nothing.
+     * A field that was mapped before this option existed lacks it, so
      * that a replay of the log refuses the same writes as its first run did.
      */
     @Tag(0)
@@ -30,5 +31,8 @@ public enum FieldOption {
     NULL_VALUE,
     /** A number is rounded to a multiple of one over this. */
     @Tag(7)
-    SCALING_FACTOR
+    SCALING_FACTOR,
+    /** Beside {@link #COERCE}, where the mapping itself says {@code "coerce": true}: the value may change, as 19.99 does to 19. */
+    @Tag(8)
+    COERCE_WITH_LOSS
 }

@@ -3,14 +3,10 @@ package io.cutline.shard.column;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
-<<<<<<< HEAD
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 
 /** The codes and postings of one field in one memtable or segment. Any thread may ask, and the first to ask builds. */
 public final class CachedColumn {

@@ -31,14 +31,11 @@ public final class ColumnCache implements Dictionaries {
     /** Until columns take more than one part in this many of the budget, even those that small projections replace are kept, to fall back on. */
     private static final int SPARE_SHARE = 4;
 
-<<<<<<< HEAD
     /** Text that projections have followed cannot be taken back, so it has only one part in this many of the budget. */
     private static final int PROJECTED_TEXT_SHARE = 4;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+
     /** Columns are built ahead of need only while the cache takes less than one part in this many of the budget. */
     private static final int SPECULATIVE_SHARE = 16;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     private final ChildPool heap;
     private final OffHeapCache offHeapCache;

@@ -1,11 +1,7 @@
 package io.cutline.shard.column;
 
-<<<<<<< HEAD
-import io.cutline.core.expr.value.SeededHash;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.core.data.TextDictionary;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.core.expr.value.SeededHash;
 import io.cutline.core.expr.value.Values;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -51,12 +51,11 @@ final class Utf8Values {
         return new String(page(code), start, known[code] - start, StandardCharsets.UTF_8);
     }
 
-<<<<<<< HEAD
     long seededHash(int code) {
         int[] known = ends;
         return SeededHash.of(page(code), start(known, code), known[code]);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
     /** The values of some codes, side by side. It writes their lengths. */
     byte[] copy(int[] codes, int[] lengths) {
         int[] known = ends;
@@ -70,7 +69,6 @@ final class Utf8Values {
             System.arraycopy(page(codes[i]), start(known, codes[i]), all, at, lengths[i]);
         }
         return all;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     boolean equals(int code, BytesRef value) {

@@ -7,6 +7,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -68,6 +69,15 @@ final class FieldValues {
 
     boolean isArray() {
         return isArray;
+    }
+
+    boolean coerces() {
+        return coerces;
+    }
+
+    /** Of one value. */
+    Type sqlType() {
+        return field.type().sqlType();
     }
 
     /** The value at the current token, or null if that counts as missing. The parser does not move. */
@@ -226,6 +236,10 @@ final class FieldValues {
 
     CutlineException foundArray() {
         return refusal("found an array, which needs \"meta\": {\"array\": \"true\"} in the field's mapping");
+    }
+
+    CutlineException givenTwice() {
+        return refusal("given twice, by a dotted name and by nesting");
     }
 
     CutlineException refusal(String reason) {

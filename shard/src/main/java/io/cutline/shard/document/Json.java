@@ -1,6 +1,7 @@
 package io.cutline.shard.document;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
@@ -14,6 +15,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.UnicodeUtil;
 
 /** Strict reading of one JSON object in UTF-8. */
@@ -36,6 +38,15 @@ final class Json {
             .streamReadConstraints(
                     StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
             .build();
+
+    /** What a value is, or what its arrays hold. */
+    enum Content {
+        /** Nulls at most. */
+        NOTHING,
+        SCALARS,
+        /** At least one. */
+        OBJECTS
+    }
 
     private Json() {}
 
@@ -94,19 +105,53 @@ final class Json {
                 new InputStreamReader(new ByteArrayInputStream(source), StandardCharsets.UTF_8.newDecoder()));
     }
 
-    /** Passes over a value, checking its strings, so that a later update can always read the source. */
-    static void skip(JsonParser json) throws IOException {
+    /**
+     * Passes over a value.
+     *
+     * @param checksStrings for a new source, so that a later update can always read it. Not for a stored one, since that takes
+     *     several times their size, and queries parse sources on every core
+     */
+    static void skip(JsonParser json, boolean checksStrings) throws IOException {
+        pass(json, () -> {
+            if (json.hasToken(JsonToken.FIELD_NAME) || (checksStrings && json.hasToken(JsonToken.VALUE_STRING))) {
+                text(json);
+            }
+        });
+    }
+
+    /** Copies the value that the parser is at. Numbers keep their digits. */
+    static Content copy(JsonParser json, JsonGenerator out) throws IOException {
+        return pass(json, () -> {
+            switch (json.currentToken()) {
+                case FIELD_NAME -> out.writeFieldName(text(json));
+                case VALUE_STRING -> out.writeString(text(json));
+                case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> out.writeRawValue(json.getText());
+                default -> out.copyCurrentEvent(json);
+            }
+        });
+    }
+
+    /** Moves to the last token of the value that the parser is at. */
+    static Content pass(JsonParser json, IORunnable atEachToken) throws IOException {
+        Content content = Content.NOTHING;
         int depth = 0;
         for (JsonToken token = json.currentToken(); ; token = json.nextToken()) {
-            switch (token) {
-                case START_OBJECT, START_ARRAY -> depth++;
-                case END_OBJECT, END_ARRAY -> depth--;
-                case FIELD_NAME, VALUE_STRING -> text(json);
-                default -> {}
+            atEachToken.run();
+            if (token == JsonToken.START_OBJECT) {
+                content = Content.OBJECTS;
+            } else if (content == Content.NOTHING && token.isScalarValue() && token != JsonToken.VALUE_NULL) {
+                content = Content.SCALARS;
             }
+            depth += token.isStructStart() ? 1 : 0;
+            depth -= token.isStructEnd() ? 1 : 0;
             if (depth == 0) {
-                return;
+                return content;
             }
         }
+    }
+
+    /** Of their current tokens. Strings are made only if they are equally long. */
+    static boolean haveSameText(JsonParser one, JsonParser other) throws IOException {
+        return one.getTextLength() == other.getTextLength() && one.getText().equals(other.getText());
     }
 }

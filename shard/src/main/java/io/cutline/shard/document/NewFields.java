@@ -86,7 +86,7 @@ public final class NewFields {
             String path = prefix + Json.text(json);
             json.nextToken();
             if (values.contains(path) || !mayHoldNew(path)) {
-                Json.skip(json);
+                Json.skip(json, true);
             } else {
                 readValue(json, path, inArray, found);
             }

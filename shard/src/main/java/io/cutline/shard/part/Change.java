@@ -15,24 +15,18 @@ public final class Change {
     public static final long NO_ROW = -1;
 
     private static final int WIDE_BYTES = 16 << 10;
-    private static final int OWN_BYTES = 80;
 
     /** Stands for writes that were let go of before they were followed. */
     private static final Change LOST = through(NO_ROW);
 
     /** About what one takes besides its document. */
-    private static final int OWN_BYTES = 100;
+    private static final int OWN_BYTES = 80;
 
     private final long seqNo;
     private final long superseded;
     private final Document added;
     private final Mapping mapping;
-<<<<<<< HEAD
     /** The size of the chain up to here. */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    /** What this and all the changes before it take of the heap. */
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private final long bytesThrough;
 
     private volatile Change next;
@@ -41,12 +35,6 @@ public final class Change {
     private WeakReference<Change> standsFor;
 
     private Change(long seqNo, long superseded, Document added, Mapping mapping, long bytesThrough) {
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private Change(long seqNo, long superseded, Document added, Mapping mapping) {
-=======
-        this.bytesThrough = bytesThrough;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.seqNo = seqNo;
         this.superseded = superseded;
         this.added = added;
@@ -81,7 +69,6 @@ public final class Change {
         return next;
     }
 
-<<<<<<< HEAD
     /** Whether the chain ends here though the shard's writes do not, because the follower was too far behind. */
     @SuppressWarnings("ReferenceEquality")
     public boolean isLost() {
@@ -99,12 +86,8 @@ public final class Change {
         return original == null ? this : original;
     }
 
-    long bytesSince(Change earlier) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
     /** How much of the heap is kept by holding on to an earlier change of the same shard. */
     public long bytesSince(Change earlier) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         return bytesThrough - earlier.bytesThrough;
     }
 
@@ -133,14 +116,8 @@ public final class Change {
             return column.equals(Column.SEQ_NO) ? seqNo : shard;
         }
         int position = Document.position(mapping, column.name());
-<<<<<<< HEAD
         return position >= 0
                         && MappingHistory.holds(mapping.fields().get(position).column(), column)
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return position >= 0
-=======
-        return position >= 0 && !column.type().isArray()
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 ? added.value(position)
                 : DocumentParser.readerOf(column).apply(BytesRef.deepCopyOf(added.source()).bytes);
     }

@@ -13,18 +13,9 @@ import org.apache.lucene.util.UnicodeUtil;
 
 /**
  * One version of a document, before it is flushed. It outlives several collections, whose pauses go by the number of
-<<<<<<< HEAD
  * objects that they copy, so it is packed into one array: the version, where the offsets are, a bit for each cell that is there,
  * those cells' offsets, and the cells. Those are the id, the source and the values. A value is a tag and its bytes. Null takes only
  * its bit, or an empty document of a wide mapping would take thousands of times its size.
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
- * objects that they copy, so it is packed into one array: the version, the number of cells, where each cell ends, and the
- * cells. Those are the id, the source and the values. A value is a tag and its bytes, or nothing for null.
-=======
- * objects that they copy, so it is packed into one array: the version, the number of cells, where each cell ends, and the
- * cells. Those are the id, the source and the values. A value is a tag and its bytes, or nothing for null or an array,
- * which is read from the source.
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
  */
 public final class Document {
     private static final int OFFSETS_PLACE_AT = 3 * Long.BYTES;
@@ -49,25 +40,11 @@ public final class Document {
         int cells = FIRST_VALUE;
         int size = idBytes.length + source.length;
         for (int i = 0; i < values.length; i++) {
-<<<<<<< HEAD
-            if (values[i] != null) {
+            if (isStored(values[i])) {
                 texts[i] = values[i] instanceof String text ? utf8Of(text) : null;
                 size += 1 + (texts[i] == null ? Long.BYTES : texts[i].length);
                 bits[cellOf(i) / Long.SIZE] |= 1L << cellOf(i);
                 cells++;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            if (values[i] instanceof String text) {
-                texts[i] = text.getBytes(StandardCharsets.UTF_8);
-                size += 1 + texts[i].length;
-            } else if (values[i] != null) {
-                size += 1 + Long.BYTES;
-=======
-            if (values[i] instanceof String text) {
-                texts[i] = text.getBytes(StandardCharsets.UTF_8);
-                size += 1 + texts[i].length;
-            } else if (values[i] != null && !(values[i] instanceof SqlArray)) {
-                size += 1 + Long.BYTES;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
         }
         int offsetsAt = BITS_AT + Long.BYTES * bits.length;
@@ -78,7 +55,6 @@ public final class Document {
         head.putLong(version.seqNo())
                 .putLong(version.term())
                 .putLong(version.number())
-<<<<<<< HEAD
                 .putInt(offsetsAt);
         for (long word : bits) {
             head.putLong(word);
@@ -87,7 +63,7 @@ public final class Document {
                 .putInt(out.put(idBytes).position())
                 .putInt(out.put(source).position());
         for (int i = 0; i < values.length; i++) {
-            if (values[i] != null) {
+            if (isStored(values[i])) {
                 switch (values[i]) {
                     case String _ -> out.put(TEXT).put(texts[i]);
                     case Double number -> out.put(DOUBLE).putDouble(number);
@@ -96,37 +72,12 @@ public final class Document {
                 }
                 head.putInt(out.position());
             }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                .putInt(cells);
-        out.position(endAt(cells));
-        endCell(out.put(idBytes), ID);
-        endCell(out.put(source), SOURCE);
-        for (int i = 0; i < values.length; i++) {
-            switch (values[i]) {
-                case null -> {}
-                case String _ -> out.put(TEXT).put(texts[i]);
-                case Double number -> out.put(DOUBLE).putDouble(number);
-                case Boolean flag -> out.put(BOOLEAN).putLong(flag ? 1 : 0);
-                default -> out.put(LONG).putLong((Long) values[i]);
-            }
-            endCell(out, FIRST_VALUE + i);
-=======
-                .putInt(cells);
-        out.position(endAt(cells));
-        endCell(out.put(idBytes), ID);
-        endCell(out.put(source), SOURCE);
-        for (int i = 0; i < values.length; i++) {
-            switch (values[i]) {
-                case null -> {}
-                case SqlArray _ -> {}
-                case String _ -> out.put(TEXT).put(texts[i]);
-                case Double number -> out.put(DOUBLE).putDouble(number);
-                case Boolean flag -> out.put(BOOLEAN).putLong(flag ? 1 : 0);
-                default -> out.put(LONG).putLong((Long) values[i]);
-            }
-            endCell(out, FIRST_VALUE + i);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
+    }
+
+    /** An array is read from the source. */
+    private static boolean isStored(Object value) {
+        return value != null && !(value instanceof SqlArray);
     }
 
     /** The library's own way first allocates three bytes for each character. */
@@ -184,7 +135,6 @@ public final class Document {
         };
     }
 
-<<<<<<< HEAD
     boolean hasValue(int position) {
         return has(cellOf(position));
     }
@@ -197,14 +147,6 @@ public final class Document {
     BytesRef utf8(int position) {
         BytesRef tagged = cell(cellOf(position));
         return new BytesRef(packed, tagged.offset + 1, tagged.length - 1);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    /** A value that is a text, as UTF-8. It shares the document's memory. */
-    BytesRef textBytes(int position) {
-        int tagAt = start(cellOf(position));
-        assert packed[tagAt] == TEXT;
-        return new BytesRef(packed, tagAt + 1, end(cellOf(position)) - tagAt - 1);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     String sourceText() {

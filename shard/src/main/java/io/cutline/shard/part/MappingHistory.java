@@ -1,6 +1,7 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.wire.Codec;
@@ -103,7 +104,7 @@ public final class MappingHistory {
     /** Rows are parsed by this mapping from {@code seqNo} on. Only under the shard's write lock, before any of them is added. */
     public void change(Mapping next, long seqNo) {
         // An older build's log may replace the mapping, and rows in memory hold their values by position.
-        boolean replaced = !mapping.including(next).equals(next);
+        boolean replaced = !next.startsWith(mapping);
         if (replaced) {
             for (Mapping.Field field : mapping.fields()) {
                 kinds.putIfAbsent(SegmentLayout.nameOf(field.name()), SegmentLayout.kindOf(field.type()));
@@ -119,15 +120,15 @@ public final class MappingHistory {
         mapping = next;
     }
 
-    /** A field that an older build has turned from a number into a string, or the like, stays in the sources. */
+    /** An array, or a field that an older build has turned from a number into a string, or the like, stays in the sources. */
     private boolean canStore(Mapping.Field field) {
         DocValuesType kind = SegmentLayout.kindOf(field.type());
-        return kinds.getOrDefault(SegmentLayout.nameOf(field.name()), kind) == kind;
+        return !field.has(FieldOption.ARRAY) && kinds.getOrDefault(SegmentLayout.nameOf(field.name()), kind) == kind;
     }
 
     /** Whether values that were parsed for one column are those of another. Text keeps every string that a keyword does. */
     static boolean holds(Column parsed, Column wanted) {
-        return parsed.type() == wanted.type() && (parsed.fullText() || !wanted.fullText());
+        return parsed.type() == wanted.type() && !wanted.type().isArray() && (parsed.fullText() || !wanted.fullText());
     }
 
     /** Empty if no row so far was parsed for a field that {@link #holds} the column. */

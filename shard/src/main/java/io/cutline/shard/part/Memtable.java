@@ -1,14 +1,9 @@
 package io.cutline.shard.part;
 
-import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
-<<<<<<< HEAD
 import io.cutline.shard.Shard;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import io.cutline.core.settings.NodeSetting;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
@@ -20,12 +15,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-<<<<<<< HEAD
 import java.util.function.BooleanSupplier;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import java.util.function.IntConsumer;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -47,9 +37,7 @@ public final class Memtable extends Part {
     private final List<Document> tombstones = new ArrayList<>();
 
     private final Map<String, MemtableTerms> terms = new ConcurrentHashMap<>();
-    /** Null once discarded. */
     private volatile Document[] documents = new Document[16];
-
     private volatile int rows;
     private volatile Mapping mapping = Mapping.EMPTY;
     /** Without the indices of terms, which keep their own count. */
@@ -90,21 +78,6 @@ public final class Memtable extends Part {
         }
     }
 
-    /** Frees the rows of a memtable that has been flushed. Whoever still reads one gets OVERLOADED. */
-    public void discard() {
-        documents = null;
-        terms.clear();
-    }
-
-    private Document[] documents() {
-        Document[] kept = documents;
-        if (kept == null) {
-            throw ErrorCode.OVERLOADED.error(
-                    "slow scans held more of the recent writes than ", NodeSetting.MEMORY.key(), " allows; try again");
-        }
-        return kept;
-    }
-
     private Document entry(int entry) {
         return entry >= 0 ? documents[entry] : tombstones.get(~entry);
     }
@@ -113,7 +86,11 @@ public final class Memtable extends Part {
         return new Newest.Tombstone(tombstone.version(), tombstone.id(), (Long) tombstone.value(0));
     }
 
-<<<<<<< HEAD
+    /** The newest that any of its rows was written under. */
+    public Mapping mapping() {
+        return mapping;
+    }
+
     public boolean hasWideDocument() {
         return wideBytes > 0;
     }
@@ -121,12 +98,6 @@ public final class Memtable extends Part {
     /** The part of {@link #bytes} that wide documents take. */
     public long wideBytes() {
         return wideBytes;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    /** The newest that any of its rows was written under. */
-    public Mapping mapping() {
-        return mapping;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** About how much heap the writes take. 0 only if there is none. */
@@ -138,7 +109,6 @@ public final class Memtable extends Part {
         return all;
     }
 
-<<<<<<< HEAD
     /** Once it has been flushed, says from when its readers should let go of it. */
     public void fallDueWhen(BooleanSupplier condition) {
         overdue = condition;
@@ -179,39 +149,15 @@ public final class Memtable extends Part {
      * @param columns false to leave the rows' values in their sources
      */
     public Iterator<List<IndexableField>> toLucene(Crowding crowding, boolean columns) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped. */
-    public Iterator<List<IndexableField>> toLucene() {
-=======
-    /**
-     * The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped.
-     *
-     * @param makeRoom is given each row's size before the row is decoded
-     */
-    public Iterator<List<IndexableField>> toLucene(IntConsumer makeRoom) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         Stream<Newest.Tombstone> standing = IntStream.range(0, tombstones.size())
                 .filter(i -> newest.get(tombstones.get(i).idBytes()) == ~i)
                 .mapToObj(i -> unpack(tombstones.get(i)));
-<<<<<<< HEAD
         SegmentLayout layout = layout();
         return Stream.concat(
                         Arrays.stream(documents, 0, rows)
                                 .map(row -> columns ? layout.fields(row, crowding) : layout.sourceOnly(row, crowding)),
                         standing.map(tombstone -> layout.fields(tombstone, crowding)))
                 .iterator();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        SegmentLayout layout = new SegmentLayout(mapping);
-        return Stream.concat(Arrays.stream(documents, 0, rows).map(layout::fields), standing.map(layout::fields))
-                .iterator();
-=======
-        SegmentLayout layout = new SegmentLayout(mapping);
-        Stream<List<IndexableField>> decoded = Arrays.stream(documents, 0, rows).map(document -> {
-            makeRoom.accept(document.sizeInBytes());
-            return layout.fields(document);
-        });
-        return Stream.concat(decoded, standing.map(layout::fields)).iterator();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private SegmentLayout layout() {
@@ -230,7 +176,7 @@ public final class Memtable extends Part {
 
     @Override
     public long seqNo(int row) {
-        return documents()[row].seqNo();
+        return documents[row].seqNo();
     }
 
     @Override
@@ -287,7 +233,7 @@ public final class Memtable extends Part {
 
     @Override
     Sources sources() {
-        return row -> BytesRef.deepCopyOf(documents()[row].source()).bytes;
+        return row -> BytesRef.deepCopyOf(documents[row].source()).bytes;
     }
 
     @Override
@@ -295,7 +241,7 @@ public final class Memtable extends Part {
         IntFunction<Object> values = values(column);
         int cell = cellOf(column);
         for (int i = 0; i < count; i++) {
-            if (!admits.test(documents()[picked[i]].sizeOfCell(cell))) {
+            if (!admits.test(documents[picked[i]].sizeOfCell(cell))) {
                 return i;
             }
             into[offset + i] = values.apply(picked[i]);
@@ -314,8 +260,7 @@ public final class Memtable extends Part {
     public boolean hasTerms(String column) {
         Mapping known = mapping;
         int position = Document.position(known, column);
-        return isId(column)
-                || (position >= 0 && known.fields().get(position).type().isFullText());
+        return isId(column) || (position >= 0 && known.fields().get(position).type() == FieldType.TEXT);
     }
 
     @Override
@@ -337,7 +282,7 @@ public final class Memtable extends Part {
 
     /** The column's value by row, for the rows there are now. */
     private IntFunction<Object> values(String column) {
-        Document[] known = documents();
+        Document[] known = documents;
         if (column.equals(Column.SOURCE.name())) {
             return row -> known[row].sourceText();
         }

@@ -1,13 +1,9 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
-<<<<<<< HEAD
+import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.memory.Turns;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import io.cutline.core.data.SqlArray;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.ColumnSource;
@@ -71,30 +67,16 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
 
     abstract Sources sources() throws IOException;
 
-<<<<<<< HEAD
     /** How many rows there are up to the last that was stored with no columns at all. */
     abstract int rowsThroughLastSourceOnly();
 
-    /** How many rows, from the first, may have the column only in their sources, as those do that were written before it was mapped. */
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** How many rows, from the first, were written before the column was mapped, and so have it only in their sources. */
-=======
-    /** How many rows, from the first, have the column only in their sources: all for an array, or those written before it was mapped. */
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    /** How many rows, from the first, may have the column only in their sources: all for an array, or those written before it was mapped. */
     public final int rowsBefore(Column column) {
         if (Column.HIDDEN.contains(column)) {
             return 0;
         }
-<<<<<<< HEAD
         OptionalLong first = history.firstSeqNo(column);
         if (first.isEmpty()) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        OptionalLong first = history.firstSeqNo(column.name());
-        if (first.isEmpty()) {
-=======
-        OptionalLong first = history.firstSeqNo(column.name());
-        if (first.isEmpty() || column.type().isArray()) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             return rows();
         }
         return Math.max(rowsThroughLastSourceOnly(), first.getAsLong() == 0 ? 0 : rowsThrough(first.getAsLong() - 1));
@@ -125,9 +107,6 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
                 var _ = admits.test(
                         (int) Math.min(Integer.MAX_VALUE, array.elements().sizeInBytes() / 2));
             }
-        }
-        if (read == count) {
-            return read;
         }
         // What is stored under the name may be of another type.
         if (read == count) {
@@ -175,15 +154,10 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
             }
             return true;
         }
-<<<<<<< HEAD
         if (column.equals(Column.SOURCE)
                 || column.fullText()
+                || column.type().isArray()
                 || (column.type() == Type.TEXT && hasTerms(column.name()))) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (column.equals(Column.SOURCE) || column.fullText() || hasTerms(column.name())) {
-=======
-        if (column.equals(Column.SOURCE) || column.fullText() || column.type().isArray() || hasTerms(column.name())) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             return false;
         }
         int earlier = Math.min(rows, rowsBefore(column));

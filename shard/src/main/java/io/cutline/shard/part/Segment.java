@@ -1,11 +1,7 @@
 package io.cutline.shard.part;
 
-<<<<<<< HEAD
 import io.cutline.core.cpu.CpuScheduler;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.core.data.CodedText;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Values;
@@ -71,15 +67,9 @@ public final class Segment extends Part {
         this.ids = reader.terms(SegmentLayout.ID).iterator();
         Codes.Builder numbers = new Codes.Builder(rows, null);
         loadNumbers(DocValues.getNumeric(reader, SegmentLayout.SEQ_NO), numbers);
-<<<<<<< HEAD
-        this.seqNos = numbers.build();
+        this.seqNos = numbers.pack();
         BinaryDocValues sources = DocValues.getBinary(reader, SegmentLayout.SOURCE);
         this.readBufferBytes = rows > 0 && sources.advanceExact(0) ? sources.binaryValue().bytes.length : 0;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        this.seqNos = numbers.build();
-=======
-        this.seqNos = numbers.pack();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     public String name() {

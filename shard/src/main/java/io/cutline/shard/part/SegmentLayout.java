@@ -3,6 +3,7 @@ package io.cutline.shard.part;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
 import io.cutline.shard.Version;
 import io.cutline.shard.column.Coding;
 import java.util.ArrayList;
@@ -67,11 +68,10 @@ public final class SegmentLayout {
     }
 
     static DocValuesType kindOf(FieldType type) {
-        return switch (type) {
-            case TEXT -> DocValuesType.BINARY;
-            case KEYWORD -> DocValuesType.SORTED;
-            case LONG, INTEGER, DOUBLE, BOOLEAN, DATE -> DocValuesType.NUMERIC;
-        };
+        if (type.sqlType() != Type.TEXT) {
+            return DocValuesType.NUMERIC;
+        }
+        return type.isFullText() ? DocValuesType.BINARY : DocValuesType.SORTED;
     }
 
     /** At worst, about what Lucene takes for a segment's fields, however few its documents are. */
@@ -83,7 +83,7 @@ public final class SegmentLayout {
     long bufferedBytes(Document document, long wordBytes) {
         long textBytes = 0;
         for (int position = 0; position < names.size(); position++) {
-            if (mapping.fields().get(position).type() == FieldType.TEXT) {
+            if (mapping.fields().get(position).type().isFullText()) {
                 textBytes += document.sizeOfCell(Document.cellOf(position));
             }
         }
@@ -101,7 +101,6 @@ public final class SegmentLayout {
         List<IndexableField> fields = idAndSource(document, crowding);
         for (int position = 0; position < names.size(); position++) {
             String name = names.get(position);
-<<<<<<< HEAD
             if (seqNo < storedFrom[position]) {
                 continue;
             }
@@ -109,25 +108,8 @@ public final class SegmentLayout {
                 Object value = document.value(position);
                 if (value != null) {
                     fields.add(new NumericDocValuesField(name, Coding.of(value)));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            FieldType type = mapping.fields().get(position).type();
-            switch (document.value(position)) {
-                case null -> {}
-                case String text
-                when type == FieldType.TEXT -> {
-                    fields.add(new Field(name, text, WORDS));
-                    fields.add(new BinaryDocValuesField(name, new BytesRef(text)));
-=======
-            FieldType type = mapping.fields().get(position).type();
-            switch (document.value(position)) {
-                case null -> {}
-                case String text
-                when type.isFullText() -> {
-                    fields.add(new Field(name, text, WORDS));
-                    fields.add(new BinaryDocValuesField(name, document.textBytes(position)));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
                 }
-            } else if (mapping.fields().get(position).type() == FieldType.TEXT) {
+            } else if (mapping.fields().get(position).type().isFullText()) {
                 fields.add(new WordsField(name, document.utf8(position), position, crowding));
                 fields.add(new BinaryDocValuesField(name, document.utf8(position)));
             } else {

@@ -2,13 +2,8 @@ package io.cutline.shard.projection;
 
 import io.cutline.shard.column.ChainedPostings;
 import io.cutline.shard.column.Codes;
-<<<<<<< HEAD
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Postings;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import io.cutline.shard.column.Postings;
-=======
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Change;
 import io.cutline.shard.part.EndVersions;
@@ -41,16 +36,8 @@ final class Additions {
     private long chargedTextBytes;
 
     /** Holds the same columns as the sorted run, in the same way. */
-<<<<<<< HEAD
-    Additions(SortedRun sorted, SharedField key, ColumnCache cache) {
-        members = sorted.members();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    Additions(SortedRun sorted, SharedField key) {
-        members = sorted.members();
-=======
-    Additions(Members members, Run sorted, SharedField key) {
+    Additions(Members members, Run sorted, SharedField key, ColumnCache cache) {
         this.members = members;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         rowsByMember =
                 Stream.generate(() -> new RowsBySeqNo(0)).limit(members.size()).toList();
         this.key = key;

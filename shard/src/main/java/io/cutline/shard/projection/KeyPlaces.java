@@ -1,18 +1,8 @@
 package io.cutline.shard.projection;
 
-<<<<<<< HEAD
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import io.cutline.core.expr.value.SeededHash;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import io.cutline.core.expr.value.Values;
-=======
-import io.cutline.core.expr.value.Values;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.column.Dictionary;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.projection.NativeMemory.NoRoomException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -204,16 +194,8 @@ final class KeyPlaces {
     /** Its own slot, or the free one that it would take. */
     private static long slotOf(MemorySegment table, long distance) {
         long mask = length(table) - 1;
-<<<<<<< HEAD
         for (long slot = SeededHash.of(distance) & mask; ; slot = (slot + 1) & mask) {
-            long found = table.getAtIndex(JAVA_LONG, slot);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        for (long slot = Values.mix(distance) & mask; ; slot = (slot + 1) & mask) {
-            long found = table.getAtIndex(JAVA_LONG, slot);
-=======
-        for (long slot = Values.mix(distance) & mask; ; slot = (slot + 1) & mask) {
             long found = table.getAtIndex(Layouts.LONG, slot);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             if (found == 0 || found == distance) {
                 return slot;
             }

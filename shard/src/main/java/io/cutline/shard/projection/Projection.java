@@ -63,21 +63,7 @@ final class Projection {
     /** It stops at its highest value, which is never settled. */
     private char epoch = 1;
 
-<<<<<<< HEAD
-    private Projection(
-            Change[] at,
-            SharedField key,
-            Set<SharedField> fields,
-            SortedRun sorted,
-            NativeMemory memory,
-            ColumnCache cache) {
-        this.fields = fields;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private Projection(Change[] at, SharedField key, Set<SharedField> fields, SortedRun sorted, NativeMemory memory) {
-        this.fields = fields;
-=======
-    private Projection(Change[] at, SharedField key, Sorter.Sorted sorted, NativeMemory memory) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    private Projection(Change[] at, SharedField key, Sorter.Sorted sorted, NativeMemory memory, ColumnCache cache) {
         this.sorted = sorted;
         this.memory = memory;
         applied = at;
@@ -86,24 +72,10 @@ final class Projection {
                 sorted.size() / ROWS_PER_HEAP_BYTE + sorted.positions().heapBytes();
         recent = asSorted;
         newest = asSorted;
-<<<<<<< HEAD
-        additions = new Additions(sorted, key, cache);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        additions = new Additions(sorted, key);
-=======
-        additions = new Additions(members(), sorted.run(), key);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        additions = new Additions(members(), sorted.run(), key, cache);
         publish(0);
     }
 
-<<<<<<< HEAD
-    /** Empty if a shard cannot be read, or if the key has no codes. The key is among the fields. */
-    static Optional<Projection> build(
-            Members members, SharedField key, Set<SharedField> fields, ChildPool pool, ColumnCache cache)
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** Empty if a shard cannot be read, or if the key has no codes. The key is among the fields. */
-    static Optional<Projection> build(Members members, SharedField key, Set<SharedField> fields, ChildPool pool)
-=======
     /**
      * Empty if a shard cannot be read, or if the key has no codes.
      *
@@ -115,8 +87,8 @@ final class Projection {
             SharedField key,
             Supplier<Set<SharedField>> fields,
             ChildPool pool,
+            ColumnCache cache,
             Progress progress)
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             throws IOException, NoRoomException {
         List<PartsReader> readers = new ArrayList<>();
         Change[] at = new Change[members.size()];
@@ -133,13 +105,7 @@ final class Projection {
             built = new Sorter(
                             mode, members, readers, pool, memory, () -> progress.made(() -> bytesWaiting(members, at)))
                     .sort(key, fields)
-<<<<<<< HEAD
-                    .map(run -> new Projection(at, key, fields, run, memory, cache));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                    .map(run -> new Projection(at, key, fields, run, memory));
-=======
-                    .map(run -> new Projection(at, key, run, memory));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                    .map(run -> new Projection(at, key, run, memory, cache));
             return built;
         } finally {
             readers.forEach(PartsReader::close);

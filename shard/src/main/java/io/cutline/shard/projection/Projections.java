@@ -373,13 +373,7 @@ public final class Projections implements AutoCloseable {
             long startTick = cache.tick();
             Optional<Projection> built = Optional.empty();
             try {
-<<<<<<< HEAD
-                built = Projection.build(members, key, fields, pool, cache);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                built = Projection.build(members, key, fields, pool);
-=======
-                built = Projection.build(mode, members, key, () -> Set.copyOf(askedAtTick.keySet()), pool, progress);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                built = Projection.build(mode, members, key, () -> Set.copyOf(askedAtTick.keySet()), pool, cache, progress);
                 built.ifPresent(Projection::follow);
             } catch (NoRoomException _) {
                 LOG.debug("There is no room for a projection by {}", key.column());

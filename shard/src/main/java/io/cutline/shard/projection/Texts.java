@@ -2,12 +2,8 @@ package io.cutline.shard.projection;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-<<<<<<< HEAD
-import java.util.function.LongPredicate;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import java.util.function.IntPredicate;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import java.util.function.LongPredicate;
 import org.apache.lucene.util.ArrayUtil;
 
 /** A column of text as UTF-8 in one array, which costs the collector nothing. One thread appends; others read a snapshot. */

@@ -34,14 +34,8 @@ final class SliceFilter {
         int leader = tests.length == 0 ? -1 : 0;
         double leadersShare = Double.POSITIVE_INFINITY;
         for (int i = 0; i < tests.length; i++) {
-<<<<<<< HEAD
             Effort.step();
-            tests[i] = conditions.get(i).bind(slice, memory);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            tests[i] = conditions.get(i).bind(slice, memory);
-=======
             tests[i] = conditions.get(i).bind(slice, memory, scratch);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             if (tests[i] == null) {
                 return null;
             }

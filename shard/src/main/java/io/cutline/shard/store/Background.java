@@ -14,7 +14,6 @@ interface Background extends AutoCloseable {
     /** Apart from flushes, which must not wait behind a long merge. It may be put off while queries need the cores. */
     void merge(Runnable task);
 
-<<<<<<< HEAD
     /** For columns and projections. Queries are slow without them, so they wait behind no merge. */
     void build(Runnable task);
 
@@ -23,11 +22,9 @@ interface Background extends AutoCloseable {
 
     /** Holds up the caller, so that the work here can catch up. */
     void pause(Duration duration);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+
     /** Starts long work that takes only the cores that queries leave idle. */
     void whenIdle(Runnable task);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     @Override
     void close();

@@ -1,12 +1,8 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.cpu.CpuScheduler;
-<<<<<<< HEAD
-import io.cutline.core.cpu.Deferrable;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.core.cpu.Priority;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.core.cpu.Deferrable;
 import io.cutline.core.rpc.ThreadScheduler;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
@@ -25,24 +21,11 @@ final class BackgroundThreads implements Background {
     private final ExecutorService flushes = pool("shard-flush-");
     private final ExecutorService wideFlushes = pool("shard-flush-wide-");
     private final ExecutorService merges = pool("shard-merge-");
-<<<<<<< HEAD
     private final ExecutorService builds = pool("shard-build-");
 
     BackgroundThreads(CpuScheduler cpu, LongSupplier nanoTime) {
         this.cpu = cpu;
         this.nanoTime = nanoTime;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    private final CpuScheduler cpu;
-
-    /** For a store that runs without a node. */
-    BackgroundThreads() {
-        this(new CpuScheduler(Runtime.getRuntime().availableProcessors()));
-    }
-
-    BackgroundThreads(CpuScheduler cpu) {
-        this.cpu = cpu;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     @Override

@@ -55,43 +55,12 @@ record CommitData(
                 Map.entry("documents", Long.toString(progress.documents())),
                 Map.entry("clock", Long.toString(progress.clock().millis())),
                 Map.entry("clock_offset", Long.toString(progress.clock().offsetMillis())),
-<<<<<<< HEAD
+                Map.entry("expired_through", Long.toString(progress.expiredThroughMillis())),
                 Map.entry("floor", Long.toString(floorSeqNo)),
                 Map.entry("side_table_floor", Long.toString(sideTableFloor)),
                 Map.entry("side_table", sideTable),
                 Map.entry("wishes", warmSet),
                 Map.entry("parsed_columns", mappingHistory.columns()),
                 Map.entry("parsed_from", mappingHistory.fromSeqNos()));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return Map.of(
-                        "log_index",
-                        Long.toString(progress.logIndex()),
-                        "max_seq_no",
-                        Long.toString(progress.maxSeqNo()),
-                        "documents",
-                        Long.toString(progress.documents()),
-                        "clock",
-                        Long.toString(progress.clock().millis()),
-                        "clock_offset",
-                        Long.toString(progress.clock().offsetMillis()),
-                        "floor",
-                        Long.toString(floorSeqNo),
-                        "side_table_floor",
-                        Long.toString(sideTableFloor),
-                        "side_table",
-                        sideTable,
-                        "wishes",
-                        warmSet,
-                        "mapping_history",
-                        mappingHistory)
-                .entrySet();
-=======
-                Map.entry("expired_through", Long.toString(progress.expiredThroughMillis())),
-                Map.entry("floor", Long.toString(floorSeqNo)),
-                Map.entry("side_table_floor", Long.toString(sideTableFloor)),
-                Map.entry("side_table", sideTable),
-                Map.entry("wishes", warmSet),
-                Map.entry("mapping_history", mappingHistory));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 }

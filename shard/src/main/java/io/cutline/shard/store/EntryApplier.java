@@ -2,12 +2,7 @@ package io.cutline.shard.store;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-<<<<<<< HEAD
 import io.cutline.core.memory.Turns;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import io.cutline.core.memory.Workspace;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.Shard;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
@@ -28,25 +23,15 @@ final class EntryApplier {
      */
     private static final long MOST_REWRITTEN_BYTES = 12 << 20;
 
-<<<<<<< HEAD
     /** The old source, its text, its tree, the new source, and then all that any document takes. */
     private static final int MEMORY_PER_PATCHED_BYTE = 8;
+
+    /** A sub-field has its own string, that as UTF-8, and a place in the row. */
+    private static final long MEMORY_PER_COPIED_BYTE = 4;
 
     /** A refusal may quote a key or a value, and is kept in case the write is sent again. */
     private static final int LONGEST_REASON = 1000;
 
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    /** A document is decoded, at up to two bytes a character, and a long string in it passes through three more buffers. */
-    private static final long WORKING_BYTES_PER_BYTE = 10;
-
-    /** A sub-field has its own string, that as UTF-8, and a place in the row. */
-    private static final long BYTES_PER_COPIED_BYTE = 4;
-
-    private static final int WIDE_BYTES = 1 << 20;
-
-    private final Workspace workspace;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private final View view;
     private final DocumentParser parser;
     private final long term;
@@ -56,7 +41,6 @@ final class EntryApplier {
     private Change lastChange;
     private long rewrittenBytes;
 
-<<<<<<< HEAD
     /** @param turn grows with what the updates rewrite, which the entry's own size does not tell */
     EntryApplier(
             View view,
@@ -66,30 +50,12 @@ final class EntryApplier {
             Shard.Stamp stamp,
             Turns.Turn turn,
             Turns reads) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    EntryApplier(View view, DocumentParser parser, Progress before, Change lastChange, Shard.Stamp stamp) {
-=======
-    EntryApplier(
-            View view,
-            DocumentParser parser,
-            Progress before,
-            Change lastChange,
-            Shard.Stamp stamp,
-            Workspace workspace) {
-        this.workspace = workspace;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.view = view;
         this.parser = parser;
         this.term = stamp.term();
-<<<<<<< HEAD
         this.turn = turn;
         this.reads = reads;
-        this.progress = before.entering(stamp);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        this.progress = before.entering(stamp);
-=======
         this.progress = before.entering(stamp, parser.mapping().keepDeletesMillis());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.lastChange = lastChange;
     }
 
@@ -111,7 +77,8 @@ final class EntryApplier {
                     yield put(index.id(), old, index.source(), numberAfter(index.id(), old, index.external()));
                 }
                 case Write.Create create -> create(create, old);
-                case Write.Update update -> update(update, old);
+                case Write.Update update -> update(update, Patch.byPath(update.doc(), parser::isMapped), old);
+                case Write.UpdateBySpelling update -> update(update.request(), Patch.bySpelling(update.doc()), old);
                 case Write.Delete delete -> delete(delete, old);
             };
         } catch (CutlineException refused) {
@@ -139,9 +106,7 @@ final class EntryApplier {
         return put(create.id(), old, create.source(), numberAfter(create.id(), old, create.external()));
     }
 
-    private WriteResult update(Write.Update update, Newest old) throws IOException {
-        workspace.cover(WORKING_BYTES_PER_BYTE * update.doc().length);
-        Patch patch = new Patch(update.doc());
+    private WriteResult update(Write.Update update, Patch patch, Newest old) throws IOException {
         if (!(old instanceof Newest.Row) && update.upsert().isEmpty()) {
             throw ErrorCode.DOCUMENT_MISSING.error("[", update.id(), "]: document missing");
         }
@@ -158,33 +123,21 @@ final class EntryApplier {
                     MOST_REWRITTEN_BYTES >> 20,
                     " MB of this shard's documents at once; send it again");
         }
-<<<<<<< HEAD
         // It is read twice, so that nothing wide is held during the wait.
-        turn.growTo(
-                2 * rewrittenBytes + (long) MEMORY_PER_PATCHED_BYTE * row.part().source(row.row(), reads).length);
+        long size = row.part().source(row.row(), reads).length;
+        turn.growTo(2 * rewrittenBytes + MEMORY_PER_PATCHED_BYTE * size + bytesOfCopies(size + update.doc().length));
         byte[] before = row.part().source(row.row(), reads);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        byte[] before = row.part().source(row.row());
-=======
-        byte[] before = narrowSourceOrRoom(row, update.doc().length);
-        before = before != null ? before : row.part().source(row.row());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         rewrittenBytes += before.length;
-        byte[] source = patch.applyTo(before);
-        return put(update.id(), old, source, parser.parsePatched(source, update.doc()), number);
+        Patch.Result patched = patch.applyTo(before);
+        Object[] values = parser.parsePatched(patched.source(), update.doc());
+        return patched.changed() || !update.detectNoop()
+                ? put(update.id(), old, patched.source(), values, number)
+                : new WriteResult.Unchanged(old.version());
     }
 
-    /** Only reading a source tells its size. For a wide one this gives null, so as not to hold it while waiting for room. */
-    private byte[] narrowSourceOrRoom(Newest.Row row, int patchBytes) throws IOException {
-        byte[] source = row.part().source(row.row());
-        long bytes = source.length;
-        source = bytes > WIDE_BYTES ? null : source;
-        workspace.cover(workingBytes(bytes + patchBytes));
-        return source;
-    }
-
-    private long workingBytes(long sourceBytes) {
-        return (WORKING_BYTES_PER_BYTE + BYTES_PER_COPIED_BYTE * (parser.mostCopies() - 1)) * sourceBytes;
+    /** What sub-fields add to a document of this size, which its entry's size does not tell either. */
+    private long bytesOfCopies(long sourceBytes) {
+        return MEMORY_PER_COPIED_BYTE * (parser.mostCopies() - 1) * sourceBytes;
     }
 
     private WriteResult delete(Write.Delete delete, Newest old) {
@@ -207,7 +160,7 @@ final class EntryApplier {
     }
 
     private WriteResult put(String id, Newest old, byte[] source, long number) {
-        workspace.cover(workingBytes(source.length));
+        turn.growTo(bytesOfCopies(source.length));
         return put(id, old, source, parser.parse(source), number);
     }
 

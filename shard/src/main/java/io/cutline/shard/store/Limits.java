@@ -13,20 +13,16 @@ import java.util.Map;
  * @param memtableAge a memtable is flushed at about this age. It is readable long before, so this only bounds memory
  * @param manyRows from this many of one index on a node, a projection takes seconds to build
  */
-<<<<<<< HEAD
-record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge) {
+record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge, int manyRows) {
     /** With much less, each document would become a segment. */
     private static final long LEAST_BUFFER_BYTES = 256 << 10;
 
     private static final long LEAST_WORD_BYTES = 8 << 20;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge) {
-=======
-record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge, int manyRows) {
+
     Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge) {
         this(pool, oneMemtableBytes, memtableAge, 8_000_000);
     }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+
 
     /**
      * For a store that shares no pool.

@@ -1,13 +1,7 @@
 package io.cutline.shard.store;
 
-import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
-<<<<<<< HEAD
 import io.cutline.core.memory.Turns;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import io.cutline.core.memory.Workspace;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
@@ -19,9 +13,7 @@ import io.cutline.shard.part.ChangeBacklog;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.part.Segment;
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,35 +37,30 @@ final class LuceneShard implements Shard, LiveShard {
 
     private static final int MOST_WARMED_ROWS = 16_384;
 
-    private final MovableDirectory directory;
+    private final ShardStore.Settings settings;
     private final SharedResources workshop;
-
+    private final Consumer<IOException> onFailure;
     private final SegmentWriter writer;
     private final ShardState state;
     private final Retention retention;
     private final Upkeep upkeep;
     private final ChangeBacklog.Chain chain;
     private final AtomicBoolean flushQueued = new AtomicBoolean();
-    private final AtomicBoolean hasFlushTurn = new AtomicBoolean();
     private final Semaphore mergeSlots = new Semaphore(MERGES_AT_ONCE);
     private final Object charging = new Object();
     private MemtableMemory.Held charged = MemtableMemory.Held.NOTHING;
     /** Why the shard does no more work: it failed, or was closed. */
     private final AtomicReference<IOException> stopped = new AtomicReference<>();
 
-    private volatile ShardStore.Settings settings;
-    private volatile Consumer<IOException> onFailure;
     private volatile long flushDueNanos;
     private volatile boolean closed;
 
     LuceneShard(
-            MovableDirectory directory,
             SegmentWriter writer,
             ShardStore.Settings settings,
             SharedResources workshop,
             Consumer<IOException> onFailure)
             throws IOException {
-        this.directory = directory;
         this.writer = writer;
         this.settings = settings;
         this.workshop = workshop;
@@ -91,26 +78,15 @@ final class LuceneShard implements Shard, LiveShard {
         long now = workshop.nanoTime().getAsLong();
         state = new ShardState(settings.shard(), workshop, writer.history(), lucene, segments, commit.progress());
         retention = new Retention(commit.floorSeqNo(), now);
-<<<<<<< HEAD
         upkeep = new Upkeep(state, writer, retention, workshop.memtables(), segments);
         chain = workshop.backlog().new Chain();
-        // Shards that open together should not flush together ever after.
-        flushDueNanos = now + workshop.limits().memtableAge().toNanos() / 64 * (1 + settings.shard() % 64);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        upkeep = new Upkeep(state, writer, retention, segments);
-        // Shards that open together should not flush together ever after.
-        flushDueNanos = now + workshop.limits().memtableAge().toNanos() / 64 * (1 + settings.shard() % 64);
-=======
-        upkeep = new Upkeep(state, writer, retention, segments, workshop);
         // Shards that open together should not flush together ever after, nor at all while others are still opening.
         flushDueNanos = now + workshop.limits().memtableAge().toNanos() / 128 * (65 + settings.shard() % 64);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     @Override
     public List<WriteResult> apply(Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
         List<WriteResult> results = new ArrayList<>(writes.size());
-<<<<<<< HEAD
         long bytesBefore = state.held().bytes();
         try (Turns.Turn turn = workshop.rewrites().take(0)) {
             Change before = state.lastChange();
@@ -121,21 +97,6 @@ final class LuceneShard implements Shard, LiveShard {
                 case FLUSH_SOON -> queueFlush();
                 case FLUSH_NOW -> orFail(this::flush);
             }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        orFail(() -> results.addAll(state.apply(stamp, mapping, writes)));
-        switch (workshop.memtables().pressureOn(chargeMemtables())) {
-            case NONE -> {}
-            case FLUSH_SOON -> queueFlush();
-            case FLUSH_NOW -> orFail(this::flush);
-=======
-        try (Workspace workspace = workshop.newWorkspace()) {
-            orFail(() -> results.addAll(state.apply(stamp, mapping, writes, workspace)));
-        }
-        switch (workshop.memtables().pressureOn(chargeMemtables())) {
-            case NONE -> {}
-            case FLUSH_IN_TURN, FLUSH_SOON -> queueFlush();
-            case FLUSH_NOW -> orFail(this::flush);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
         MemtableMemory.Held held = state.held();
         workshop.pace()
@@ -207,36 +168,14 @@ final class LuceneShard implements Shard, LiveShard {
 
     @Override
     public void commit() throws IOException {
-        orFail(() -> upkeep.commit(this::endFlushTurn));
+        orFail(upkeep::commit);
         afterFlush();
-    }
-
-    @Override
-    public Closeable awaitFlushTurn() {
-        workshop.flushTurn().acquireUninterruptibly();
-        hasFlushTurn.set(true);
-        return this::endFlushTurn;
-    }
-
-    private void endFlushTurn() {
-        if (hasFlushTurn.getAndSet(false)) {
-            workshop.flushTurn().release();
-        }
     }
 
     @Override
     public CommitFiles pinCommit() throws IOException {
         requireWorking();
         return writer.pin();
-    }
-
-    @Override
-    public void moveTo(Path folder, int group, Consumer<IOException> listener) throws IOException {
-        // First, so that a failure from here on is either thrown or told to the new owner.
-        onFailure = listener;
-        requireWorking();
-        directory.moveTo(folder);
-        settings = new ShardStore.Settings(settings.index(), group, settings.shard(), settings.maxTermsCount());
     }
 
     @Override
@@ -298,8 +237,6 @@ final class LuceneShard implements Shard, LiveShard {
                 if (view.openMemtable().rows() < MOST_WARMED_ROWS) {
                     view.openMemtable().columns().warm(settings.index());
                 }
-            } catch (CutlineException e) {
-                LOG.debug("A memtable was flushed and freed while its columns were built", e);
             } finally {
                 release(view);
             }
@@ -311,53 +248,17 @@ final class LuceneShard implements Shard, LiveShard {
         writer.damage().ifPresent(damage -> workshop.background().flush(() -> stop(damage)));
         long now = workshop.nanoTime().getAsLong();
         retention.advance(maxSeqNo(), now);
-<<<<<<< HEAD
         if (now - flushDueNanos >= 0
                 || workshop.memtables().pressureOn(chargeMemtables(), 0) != MemtableMemory.Pressure.NONE) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (now - flushDueNanos >= 0
-                || workshop.memtables().pressureOn(chargeMemtables()) != MemtableMemory.Pressure.NONE) {
-=======
-        if (pressure() != MemtableMemory.Pressure.NONE) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             queueFlush();
         }
     }
 
-    private MemtableMemory.Pressure pressure() {
-        MemtableMemory.Pressure pressure = workshop.memtables().pressureOn(chargeMemtables());
-        boolean old = workshop.nanoTime().getAsLong() - flushDueNanos >= 0;
-        return pressure == MemtableMemory.Pressure.NONE && old ? MemtableMemory.Pressure.FLUSH_IN_TURN : pressure;
-    }
-
     private void queueFlush() {
         if (flushQueued.compareAndSet(false, true)) {
-<<<<<<< HEAD
             Background background = workshop.background();
             Executor threads = state.held().wideBytes() > 0 ? background::flushWide : background::flush;
             inBackground(threads, this::flush, () -> flushQueued.set(false));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            inBackground(workshop.background()::flush, this::flush, () -> flushQueued.set(false));
-=======
-            inBackground(workshop.background()::flush, this::flushIfStillDue, () -> flushQueued.set(false));
-        }
-    }
-
-    /** Other shards' flushes may have made room meanwhile. One that misses its turn tries again after the next write or tick. */
-    private void flushIfStillDue() throws IOException {
-        switch (pressure()) {
-            case NONE -> {}
-            case FLUSH_IN_TURN -> {
-                if (workshop.flushTurn().tryAcquire()) {
-                    try {
-                        flush();
-                    } finally {
-                        workshop.flushTurn().release();
-                    }
-                }
-            }
-            case FLUSH_SOON, FLUSH_NOW -> flush();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 

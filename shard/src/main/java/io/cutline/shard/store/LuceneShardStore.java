@@ -12,12 +12,8 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
-<<<<<<< HEAD
-import io.cutline.shard.part.ChangeBacklog;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import io.cutline.shard.column.Dictionaries;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import io.cutline.shard.part.ChangeBacklog;
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
@@ -28,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -51,11 +46,11 @@ public final class LuceneShardStore implements ShardStore {
 
     /** A store with its own threads, and a pool of its own. */
     public LuceneShardStore(LongSupplier nanoTime) {
-        this(ProjectionMode.inForce(), MemoryPool.of(NodeSettings.inForce()), nanoTime);
+        this(MemoryPool.of(NodeSettings.inForce()), nanoTime);
     }
 
-    public LuceneShardStore(MemoryPool pool, CpuScheduler cpu, LongSupplier nanoTime) {
-        this(ProjectionMode.inForce(), Limits.in(pool), nanoTime, new BackgroundThreads(cpu), LuceneShardStore::map);
+    public LuceneShardStore(MemoryPool pool, LongSupplier nanoTime) {
+        this(ProjectionMode.inForce(), pool, nanoTime);
     }
 
     /** A store whose merges give way to nobody. */
@@ -82,7 +77,6 @@ public final class LuceneShardStore implements ShardStore {
                 limits,
                 new ColumnCache(limits.pool()),
                 new MemtableMemory(limits),
-<<<<<<< HEAD
                 new FieldMemory(limits.pool().child(MemoryUse.FIELDS)),
                 new WritePace(background),
                 new ChangeBacklog(limits.pool().child(MemoryUse.MEMTABLES).limitBytes()),
@@ -92,14 +86,6 @@ public final class LuceneShardStore implements ShardStore {
                 new Turns(limits.pool()),
                 nanoTime,
                 background);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                limits, new ColumnCache(limits.pool()), new MemtableMemory(limits), nanoTime, background);
-=======
-                nanoTime,
-                background,
-                new FlushedMemtables(limits.pool().child(MemoryUse.FLUSHED_MEMTABLES)),
-                new Semaphore(1, true));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.projections = new Projections(
                 mode,
                 limits.manyRows(),
@@ -107,13 +93,7 @@ public final class LuceneShardStore implements ShardStore {
                 limits.pool().child(MemoryUse.PROJECTIONS),
                 shards,
                 background::flush,
-<<<<<<< HEAD
-                background::build,
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                background::merge,
-=======
-                new Projections.Builders(background::whenIdle, background::merge),
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                new Projections.Builders(background::whenIdle, background::build),
                 nanoTime);
         this.disk = disk;
         this.background = background;
@@ -127,13 +107,12 @@ public final class LuceneShardStore implements ShardStore {
 
     @Override
     public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) throws IOException {
-        MovableDirectory directory = new MovableDirectory(folder, disk);
-        ShardFiles files = new ShardFiles(directory);
+        ShardFiles files = new ShardFiles(disk.apply(folder));
         Closeable opened = files;
         try {
             SegmentWriter writer = new SegmentWriter(files, settings, workshop);
             opened = writer;
-            LuceneShard shard = new LuceneShard(directory, writer, settings, workshop, onFailure);
+            LuceneShard shard = new LuceneShard(writer, settings, workshop, onFailure);
             register(shard);
             shard.warmUp();
             return shard;

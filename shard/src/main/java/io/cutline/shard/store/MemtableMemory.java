@@ -15,8 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 final class MemtableMemory {
     enum Pressure {
         NONE,
-        /** When no other shard of the node is doing so for a reason that can wait. */
-        FLUSH_IN_TURN,
         FLUSH_SOON,
         FLUSH_NOW
     }
@@ -77,7 +75,6 @@ final class MemtableMemory {
         if (fill > 1 || overrun || excess > addedWideBytes) {
             return Pressure.FLUSH_NOW;
         }
-<<<<<<< HEAD
         return fill > 0.5 || (shard.wideBytes() > 0 && allWide > wideShareBytes / 2)
                 ? Pressure.FLUSH_SOON
                 : Pressure.NONE;
@@ -89,13 +86,5 @@ final class MemtableMemory {
         // Flushing the small ones would make many tiny segments and free little.
         long blamed = (shard.bytes() - shard.wideBytes()) * shards.get() >= ordinary ? ordinary : 0;
         return Math.max(shard.bytes() / (2.0 * limits.oneMemtableBytes()), (double) blamed / pool.allowanceBytes());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return shardBytes > limits.oneMemtableBytes() || blamed > allowance / 2 ? Pressure.FLUSH_SOON : Pressure.NONE;
-=======
-        if (shardBytes > limits.oneMemtableBytes() || blamed > allowance / 3 * 2) {
-            return Pressure.FLUSH_SOON;
-        }
-        return blamed > allowance / 2 ? Pressure.FLUSH_IN_TURN : Pressure.NONE;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 }

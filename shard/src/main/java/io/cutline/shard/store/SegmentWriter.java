@@ -1,12 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.expr.value.Words;
-<<<<<<< HEAD
 import io.cutline.core.memory.Turns;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import io.cutline.core.memory.Workspace;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
@@ -26,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
@@ -46,9 +40,6 @@ import org.slf4j.LoggerFactory;
 /** One shard's Lucene index. The caller lets one thread at a time add, reopen or commit. Merges run beside those. */
 final class SegmentWriter implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-
-    /** What decoding and inverting a document takes, if it is a text whose words are short and all distinct. */
-    private static final long WORKING_BYTES_PER_BYTE = 6;
 
     private final ShardFiles files;
     private final ShardStore.Settings settings;
@@ -79,26 +70,14 @@ final class SegmentWriter implements Closeable {
         limits = workshop.limits();
         merges = new Merges(settings.shard());
         boolean exists = files.holdsShard();
-<<<<<<< HEAD
         Map<String, String> data = exists ? files.verifyNewest().getUserData() : Map.of();
         CommitData found = exists ? CommitData.from(data) : CommitData.EMPTY;
         String named = CommitData.namedHistoryIn(data);
         history = named.isEmpty() ? MappingHistory.decode(found.mappingHistory()) : olderHistory(named);
         openedAt = found.withMappingHistory(history.encode(found.progress().maxSeqNo()));
-        writer = new IndexWriter(files, config());
+        writer = files.openWriter(config());
         // An older history can be slow to make up for, and Lucene keeps its megabytes until the next commit.
         if (!exists || !named.isEmpty()) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        openedAt = exists ? CommitData.from(files.verifyNewest().getUserData()) : CommitData.EMPTY;
-        history = new MappingHistory(openedAt.mappingHistory());
-        writer = new IndexWriter(files, config());
-        if (!exists) {
-=======
-        openedAt = exists ? CommitData.from(files.verifyNewest().getUserData()) : CommitData.EMPTY;
-        history = new MappingHistory(openedAt.mappingHistory());
-        writer = files.openWriter(config());
-        if (!exists) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             try {
                 commit(() -> openedAt);
             } catch (IOException e) {
@@ -145,26 +124,14 @@ final class SegmentWriter implements Closeable {
         return WarmSet.of(cache, settings.index());
     }
 
-<<<<<<< HEAD
     /** Writes it as one segment or more, once it is this shard's turn. */
     void add(Memtable memtable) throws IOException {
-        long bytes = memtable.bytesToFlush(limits.bufferBytes(), limits.wordBytes());
-        try (Turns.Turn _ = memtable.hasWideDocument() ? flushes.takeAside(bytes) : flushes.take(bytes)) {
-            pace.time(memtable.bytes(), () -> write(memtable));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    void add(Memtable memtable) throws IOException {
-        for (var entries = memtable.toLucene(); entries.hasNext(); ) {
-            writer.addDocument(entries.next());
-=======
-    /** Lucene keeps what is added in its buffers until {@link #open}, and the workspace covers those. */
-    void add(Memtable memtable, Workspace workspace) throws IOException {
         if (segments.isEmpty()) {
             cache.speculate(settings.index(), memtable.mapping(), memtable.bytes());
         }
-        IntConsumer makeRoom = bytes -> workspace.cover(writer.ramBytesUsed() + WORKING_BYTES_PER_BYTE * bytes);
-        for (var entries = memtable.toLucene(makeRoom); entries.hasNext(); ) {
-            writer.addDocument(entries.next());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        long bytes = memtable.bytesToFlush(limits.bufferBytes(), limits.wordBytes());
+        try (Turns.Turn _ = memtable.hasWideDocument() ? flushes.takeAside(bytes) : flushes.take(bytes)) {
+            pace.time(memtable.bytes(), () -> write(memtable));
         }
     }
 

@@ -1,12 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.data.Mapping;
-<<<<<<< HEAD
 import io.cutline.core.memory.Turns;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import io.cutline.core.memory.Workspace;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
@@ -87,33 +82,21 @@ final class ShardState {
         return new MemtableMemory.Held(bytes, wideBytes);
     }
 
-<<<<<<< HEAD
     /** What the last entry added in wide documents. */
     long lastWideBytes() {
         return lastWideBytes;
     }
 
     synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes, Turns.Turn turn)
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
-=======
-    synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes, Workspace workspace)
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             throws IOException {
         requireOpen();
         if (!mapping.equals(lastMapping)) {
             parser = DocumentParser.sharedFor(mapping);
             history.change(parser.mapping(), progress.maxSeqNo() + 1);
         }
-<<<<<<< HEAD
         lastMapping = mapping;
         EntryApplier applier = new EntryApplier(view, parser, progress, lastChange, stamp, turn, reads);
         long wideBefore = view.openMemtable().wideBytes();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        EntryApplier applier = new EntryApplier(view, parser, progress, lastChange, stamp);
-=======
-        EntryApplier applier = new EntryApplier(view, parser, progress, lastChange, stamp, workspace);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         List<WriteResult> results = new ArrayList<>(writes.size());
         try {
             for (Write write : writes) {

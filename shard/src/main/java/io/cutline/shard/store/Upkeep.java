@@ -1,11 +1,6 @@
 package io.cutline.shard.store;
 
-<<<<<<< HEAD
 import io.cutline.shard.part.MappingHistory;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import io.cutline.core.memory.Workspace;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Segment;
 import java.io.IOException;
@@ -19,31 +14,14 @@ final class Upkeep {
     private final ShardState state;
     private final SegmentWriter writer;
     private final Retention retention;
-<<<<<<< HEAD
     private final MemtableMemory memory;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    private final SharedResources workshop;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     /** What the segments hold. A merge may drop a row only if what superseded it is in them too, or a crash would lose both. */
     private volatile Progress flushed;
 
     private Progress committed;
     private List<Segment> served;
 
-<<<<<<< HEAD
     Upkeep(ShardState state, SegmentWriter writer, Retention retention, MemtableMemory memory, List<Segment> served) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    Upkeep(ShardState state, SegmentWriter writer, Retention retention, List<Segment> served) {
-=======
-    Upkeep(
-            ShardState state,
-            SegmentWriter writer,
-            Retention retention,
-            List<Segment> served,
-            SharedResources workshop) {
-        this.workshop = workshop;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         this.state = state;
         this.writer = writer;
         this.retention = retention;
@@ -55,16 +33,11 @@ final class Upkeep {
 
     synchronized void flush() throws IOException {
         ShardState.Frozen frozen = state.freeze();
+        for (Memtable memtable : frozen.memtables()) {
+            writer.add(memtable);
+        }
         if (!frozen.memtables().isEmpty()) {
-            DirectoryReader lucene;
-            // Given back before publishing, which takes the lock that a write holds while it waits for a workspace.
-            try (Workspace workspace = workshop.newWorkspace()) {
-                for (Memtable memtable : frozen.memtables()) {
-                    writer.add(memtable, workspace);
-                }
-                lucene = writer.open();
-            }
-            publish(lucene);
+            publish();
         }
         flushed = frozen.progress();
     }
@@ -88,10 +61,8 @@ final class Upkeep {
         }
     }
 
-    /** @param beforeSyncs is told when the work for the CPU is done */
-    synchronized void commit(Runnable beforeSyncs) throws IOException {
+    synchronized void commit() throws IOException {
         flush();
-        beforeSyncs.run();
         Progress progress = flushed;
         if (progress.equals(committed) && !writer.hasUncommittedChanges()) {
             return;
@@ -114,11 +85,7 @@ final class Upkeep {
     }
 
     private synchronized void publish() throws IOException {
-        publish(writer.open());
-    }
-
-    private void publish(DirectoryReader lucene) throws IOException {
-        assert Thread.holdsLock(this);
+        DirectoryReader lucene = writer.open();
         View old;
         try {
             served = writer.segmentsOf(lucene);
@@ -127,14 +94,7 @@ final class Upkeep {
             IOUtils.closeWhileHandlingException(lucene);
             throw e;
         }
-<<<<<<< HEAD
         old.frozenMemtables().forEach(memory::retire);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        old.frozenMemtables().forEach(memtable -> memtable.columns().release());
-=======
-        old.frozenMemtables().forEach(memtable -> memtable.columns().release());
-        workshop.flushed().track(old);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         old.release();
     }
 }

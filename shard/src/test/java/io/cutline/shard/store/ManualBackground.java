@@ -14,16 +14,10 @@ final class ManualBackground implements Background {
     private final AtomicLong pausedNanos = new AtomicLong();
     private Runnable tick;
 
-<<<<<<< HEAD
-    @Override
-    public long nanoTime() {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    long nanoTime() {
-=======
     final AtomicInteger tasksForIdleCores = new AtomicInteger();
 
-    long nanoTime() {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    @Override
+    public long nanoTime() {
         return nanos.get();
     }
 
@@ -75,7 +69,6 @@ final class ManualBackground implements Background {
     }
 
     @Override
-<<<<<<< HEAD
     public void build(Runnable task) {
         tasks.add(task);
     }
@@ -88,12 +81,12 @@ final class ManualBackground implements Background {
     /** In all. The clock takes no notice of pauses. */
     long pausedNanos() {
         return pausedNanos.get();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
+    @Override
     public void whenIdle(Runnable task) {
         tasksForIdleCores.incrementAndGet();
         tasks.add(task);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     @Override

@@ -32,15 +32,12 @@ final class Model {
     private final Map<String, State> newest = new HashMap<>();
     private final int shard;
     private long clockMillis;
-<<<<<<< HEAD
     private long wallMillis;
 
     /** How far the wall clock has gone back, and not yet come forward again. */
     private long behindMillis;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+
     private long forgottenThroughMillis = Long.MIN_VALUE;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     Model(int shard) {
         this.shard = shard;
@@ -65,15 +62,9 @@ final class Model {
 
     /** A failure comes without its reason. */
     List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
-<<<<<<< HEAD
         tick(stamp.timeMillis());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        clockMillis = Math.max(clockMillis, stamp.timeMillis());
-=======
-        clockMillis = Math.max(clockMillis, stamp.timeMillis());
         long life = Math.max(TOMBSTONE_MILLIS, mapping.keepDeletesMillis());
         forgottenThroughMillis = Math.max(forgottenThroughMillis, clockMillis - life);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         List<WriteResult> results = new ArrayList<>();
         for (Write write : writes) {
             results.add(apply(write, stamp.term(), mapping));

@@ -1,7 +1,6 @@
 package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -11,18 +10,11 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.shard.ScanSpec;
-import io.cutline.shard.Scanner;
-import io.cutline.shard.ShardReader;
-import io.cutline.shard.Write;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,7 +42,7 @@ class SharedPoolTest {
         int rows = 100_000;
         ChildPool columns = pool.child(MemoryUse.COLUMNS);
         try (OneShard one = new OneShard(folder, limits)) {
-            one.putScattered(0, rows);
+            one.put(0, rows);
             one.shard.commit();
             List<List<Object>> before = one.rows(NUMBERS, rows - 1);
             assertThat(columns.usedBytes()).isGreaterThan(2 * columns.guaranteedBytes());
@@ -88,7 +80,6 @@ class SharedPoolTest {
     }
 
     @Test
-<<<<<<< HEAD
     void aMemtablesIndexOfTermsIsCountedOnce() throws IOException {
         withHeapOf(1 << 30);
         ChildPool memtables = pool.child(MemoryUse.MEMTABLES);
@@ -105,80 +96,5 @@ class SharedPoolTest {
 
             assertThat(memtables.usedBytes()).isEqualTo(documentBytes + indexBytes + documentBytes / 10);
         }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    void aFlushedMemtableCountsUntilItsLastReaderLeaves() throws IOException {
-        withHeapOf(600_000_000);
-        try (OneShard one = new OneShard(folder, limits)) {
-            one.apply(List.of(wide("a", 3_000_000)));
-            try (ShardReader _ = Scans.open(one.shard, 0)) {
-                one.shard.commit();
-                assertThat(allUsedBytes()).isGreaterThan(3_000_000);
-            }
-            one.background.runAll();
-            assertThat(allUsedBytes()).isLessThan(100_000);
-        }
-    }
-
-    @Test
-    void readersThatHoldTooManyFlushedMemtablesFailAndTheNewestGoOn() throws IOException {
-        withHeapOf(60_000_000);
-        try (OneShard one = new OneShard(folder, limits)) {
-            List<ShardReader> readers = new ArrayList<>();
-            for (int i = 0; i < 10; i++) {
-                one.apply(List.of(wide("d" + i, 3_000_000)));
-                readers.add(Scans.open(one.shard, i));
-                one.shard.commit();
-            }
-            Scanner scanner = one.store.scanner(OneShard.INDEX, NUMBERS);
-
-            assertThatThrownBy(() -> Scans.rows(scanner, readers.getFirst(), -1))
-                    .hasMessageContaining("cutline.memory");
-            assertThat(Scans.rows(scanner, readers.getLast(), -1)).hasSize(10);
-            assertThat(one.rows(NUMBERS, 0)).hasSize(1);
-            assertThat(allUsedBytes()).isLessThan(16_000_000);
-            readers.forEach(ShardReader::close);
-        }
-    }
-
-    @Test
-    void aFlushIsChargedForItsBuffers() throws IOException {
-        withHeapOf(600_000_000);
-        try (OneShard one = new OneShard(folder, limits)) {
-            one.apply(List.of(wide("a", 8_000_000)));
-            AtomicLong duringFlush = new AtomicLong();
-            one.atNextDiskWrite = () -> duringFlush.set(allUsedBytes());
-            one.shard.commit();
-            assertThat(duringFlush.get()).isGreaterThan(16_000_000);
-        }
-    }
-
-    @Test
-    void aTinyUpdateOfAWideDocumentMakesRoomForItsBuffers() throws IOException {
-        withHeapOf(600_000_000);
-        ChildPool views = pool.child(MemoryUse.VIEWS);
-        views.addRevoker(views::release);
-        try (OneShard one = new OneShard(folder, limits)) {
-            one.apply(List.of(wide("a", 8_000_000)));
-            views.record(views.limitBytes());
-            assertThat(queries.tryCharge(queries.limitBytes() - views.limitBytes() - 20_000_000))
-                    .isTrue();
-            assertThat(views.revokedBytes()).isZero();
-
-            byte[] patch = "{\"n\": 2}".getBytes(StandardCharsets.UTF_8);
-            one.apply(List.of(new Write.Update("a", patch, Optional.empty(), Optional.empty())));
-
-            assertThat(views.revokedBytes()).isGreaterThan(40_000_000);
-        }
-    }
-
-    private static Write wide(String id, int bytes) {
-        String source = "{\"n\": 1, \"pad\": \"" + "x".repeat(bytes) + "\"}";
-        return new Write.Index(id, source.getBytes(StandardCharsets.UTF_8), Optional.empty());
-    }
-
-    private long allUsedBytes() {
-        return pool.children().stream().mapToLong(ChildPool::usedBytes).sum();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 }
