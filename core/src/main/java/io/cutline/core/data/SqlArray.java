@@ -1,5 +1,6 @@
 package io.cutline.core.data;
 
+import io.cutline.core.cpu.Effort;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -41,9 +42,12 @@ public final class SqlArray {
         return elements.get(place);
     }
 
-    /** The boxed elements, with null for NULL. */
+    /** The boxed elements, with null for NULL. Each spends {@link Effort}. */
     public Stream<Object> stream() {
-        return IntStream.range(0, size()).mapToObj(elements::get);
+        return IntStream.range(0, size()).mapToObj(place -> {
+            Effort.step();
+            return elements.get(place);
+        });
     }
 
     /** The array of another type in which each element that is not NULL has been changed. */

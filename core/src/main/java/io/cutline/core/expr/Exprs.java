@@ -188,6 +188,7 @@ public final class Exprs {
     private static boolean isTotal(Expr.Call call) {
         return switch (call.op()) {
             case ONLY_ROW -> false;
+            case ARRAY_POSITION -> call.args().size() == 2;
             case ANY -> call.arg(2) instanceof Expr.Literal symbol && !((String) symbol.value()).contains("~");
             case CAST -> isTotalCast(call.arg(0).type(), call.type());
             case CAST_IN_ZONE -> call.arg(0).type() == Type.TIMESTAMPTZ && call.type() != Type.TIMESTAMP;

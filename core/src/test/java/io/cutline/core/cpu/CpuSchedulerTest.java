@@ -1,6 +1,7 @@
 package io.cutline.core.cpu;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
@@ -18,6 +19,25 @@ class CpuSchedulerTest {
 
     private CompletableFuture<Void> start(Priority priority, Runnable work) {
         return CompletableFuture.runAsync(work, cpu.executor(priority));
+    }
+
+    @Test
+    void whatStopsAThreadStopsThoseThatItStartsForItsOwnTaskAndNoOthers() {
+        CompletableFuture<CompletableFuture<Void>> own = new CompletableFuture<>();
+        CompletableFuture<CompletableFuture<Void>> other = new CompletableFuture<>();
+        Runnable stop = () -> {
+            throw new IllegalStateException("stopped");
+        };
+        start(
+                        Priority.NORMAL,
+                        () -> Effort.under(stop, () -> {
+                            Task task = CpuScheduler.currentTask().orElseThrow();
+                            own.complete(CompletableFuture.runAsync(Effort::check, work -> cpu.start(task, work)));
+                            other.complete(start(Priority.NORMAL, Effort::check));
+                        }))
+                .join();
+        assertThatThrownBy(own.join()::join).hasMessageContaining("stopped");
+        other.join().join();
     }
 
     @Test

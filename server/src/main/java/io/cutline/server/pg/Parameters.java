@@ -8,6 +8,7 @@ import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.value.DigitCount;
 import io.cutline.core.expr.value.Numerics;
 import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Times;
 import io.cutline.core.expr.value.Zone;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -78,7 +79,10 @@ final class Parameters {
             VectorBuilder elements = new VectorBuilder(type, 8);
             for (int i = 0; i < size; i++) {
                 int length = bytes.getInt();
-                elements.add(length == -1 ? null : digits.add(binary(element, bytes.slice(bytes.position(), length))));
+                elements.add(
+                        length == -1
+                                ? null
+                                : digits.add(fitting(element, binary(element, bytes.slice(bytes.position(), length)))));
                 bytes.position(bytes.position() + Math.max(0, length));
             }
             if (size < 0 || bytes.hasRemaining()) {
@@ -107,16 +111,19 @@ final class Parameters {
             case FLOAT8 -> Double.valueOf(bytes.getDouble());
             case NUMERIC -> BinaryNumeric.read(bytes);
             case TEXT, VARCHAR, BPCHAR, NAME -> Message.utf8(bytes);
-            case DATE -> since1970(bytes.getInt(), PgType.EPOCH_DAYS, Integer.MAX_VALUE);
-            case TIMESTAMP, TIMESTAMPTZ -> since1970(bytes.getLong(), PgType.EPOCH_MICROS, Long.MAX_VALUE);
+            case DATE -> Times.checkDate(since1970(bytes.getInt(), PgType.EPOCH_DAYS, Integer.MAX_VALUE));
+            case TIMESTAMP, TIMESTAMPTZ ->
+                Times.timestamp(0, since1970(bytes.getLong(), PgType.EPOCH_MICROS, Long.MAX_VALUE));
             case INTERVAL -> new Interval(bytes.getInt(12), bytes.getInt(8), bytes.getLong(0));
             default -> array(type.type().scalar(), bytes);
         };
     }
 
     /** The largest and the smallest value stand for the infinities, which we do not have. */
-    private static Long since1970(long since2000, long offset, long largest) {
-        if (since2000 >= largest - offset || since2000 < -largest) {
+    private static long since1970(long since2000, long offset, long largest) {
+        if (since2000 == largest || since2000 < -largest) {
+            throw ErrorCode.UNSUPPORTED.error("an infinite date or timestamp is not supported");
+        } else if (since2000 >= largest - offset) {
             throw ErrorCode.DATETIME_OVERFLOW.error("date or timestamp out of range");
         }
         return since2000 + offset;

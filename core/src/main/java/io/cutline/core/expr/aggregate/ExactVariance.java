@@ -6,6 +6,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.value.Numerics;
+import io.cutline.core.expr.value.Values;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -56,6 +57,7 @@ final class ExactVariance extends CountingAccumulator {
     }
 
     private void add(int group, BigDecimal sum, BigDecimal square) {
+        Values.spendOn(squares[group]);
         digitBytes -= 2 * ObjectVector.widthOf(squares[group]);
         sums[group] = sums[group].add(sum);
         squares[group] = squares[group].add(square);
@@ -75,6 +77,7 @@ final class ExactVariance extends CountingAccumulator {
         if (ofSample && counts[group] == 1) {
             return null;
         }
+        Values.spendOn(squares[group]);
         BigDecimal count = BigDecimal.valueOf(counts[group]);
         BigDecimal spread = count.multiply(squares[group]).subtract(sums[group].multiply(sums[group]));
         if (spread.signum() == 0) {

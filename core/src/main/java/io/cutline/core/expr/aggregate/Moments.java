@@ -1,5 +1,6 @@
 package io.cutline.core.expr.aggregate;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
@@ -7,15 +8,15 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.AggregateCall;
-import io.cutline.core.expr.value.Doubles;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The statistics of one or two doubles, y and then x. A group keeps its sums, and the sums of the products of its distances from
- * the means. Those merge by the formula of Chan, Golub and LeVeque, and do not cancel as plain sums of squares would.
+ * The statistics of one or two doubles, y and then x. A group keeps the sums of the products of its distances from the means.
+ * Those merge by the formula of Chan, Golub and LeVeque, and do not cancel as plain sums of squares would. The values themselves
+ * are summed as distances from the group's first, so that large ones that lie close together lose no digits.
  */
 final class Moments implements Accumulator {
     private static final int COUNT = 0;
@@ -24,7 +25,9 @@ final class Moments implements Accumulator {
     private static final int YY = 3;
     private static final int XX = 4;
     private static final int XY = 5;
-    private static final int WIDTH = 6;
+    private static final int FIRST_Y = 6;
+    private static final int FIRST_X = 7;
+    private static final int WIDTH = 8;
 
     private final AggregateCall call;
 
@@ -47,10 +50,12 @@ final class Moments implements Accumulator {
         for (int row = 0; row < input.rows(); row++) {
             if (groups[row] >= 0 && !ys.isNull(row) && !xs.isNull(row) && (admitted == null || admitted[row] != 0)) {
                 added[COUNT] = 1;
-                added[Y] = ys.values()[row];
-                added[X] = xs.values()[row];
-                added[YY] = Double.isFinite(added[Y]) ? 0 : Double.NaN;
-                added[XX] = Double.isFinite(added[X]) ? 0 : Double.NaN;
+                added[Y] = 0;
+                added[X] = 0;
+                added[FIRST_Y] = ys.values()[row];
+                added[FIRST_X] = xs.values()[row];
+                added[YY] = Double.isFinite(added[FIRST_Y]) ? 0 : Double.NaN;
+                added[XX] = Double.isFinite(added[FIRST_X]) ? 0 : Double.NaN;
                 added[XY] = added[YY] + added[XX];
                 addTo(groups[row] * WIDTH);
             }
@@ -72,23 +77,31 @@ final class Moments implements Accumulator {
 
     private void addTo(int at) {
         double count = kept[at + COUNT];
-        if (count > 0) {
-            double weight = count * added[COUNT] / (count + added[COUNT]);
-            double dy = kept[at + Y] / count - added[Y] / added[COUNT];
-            double dx = kept[at + X] / count - added[X] / added[COUNT];
-            added[YY] += product(dy, dy, weight);
-            added[XX] += product(dx, dx, weight);
-            added[XY] += product(dx, dy, weight);
+        if (count == 0) {
+            System.arraycopy(added, 0, kept, at, WIDTH);
+            return;
         }
-        for (int i = 0; i < WIDTH; i++) {
-            kept[at + i] = Doubles.add(kept[at + i], added[i]);
-        }
+        added[Y] += added[COUNT] * (added[FIRST_Y] - kept[at + FIRST_Y]);
+        added[X] += added[COUNT] * (added[FIRST_X] - kept[at + FIRST_X]);
+        // The distances between the means, times both counts, so that nothing is divided until the end.
+        double dy = count * added[Y] - added[COUNT] * kept[at + Y];
+        double dx = count * added[X] - added[COUNT] * kept[at + X];
+        double divisor = count * added[COUNT] * (count + added[COUNT]);
+        addProduct(at, YY, dy * dy / divisor);
+        addProduct(at, XX, dx * dx / divisor);
+        addProduct(at, XY, dx * dy / divisor);
+        kept[at + COUNT] += added[COUNT];
+        kept[at + Y] += added[Y];
+        kept[at + X] += added[X];
     }
 
-    /** It may vanish, but not overflow. */
-    private static double product(double a, double b, double weight) {
-        double product = a * b * weight;
-        return Double.isInfinite(product) ? Doubles.multiply(Doubles.multiply(a, b), weight) : product;
+    /** A sum is NaN if any of its values was not finite. Otherwise it may not overflow. */
+    private void addProduct(int at, int sum, double product) {
+        double both = kept[at + sum] + added[sum];
+        if (!Double.isNaN(both) && !Double.isFinite(both + product)) {
+            throw ErrorCode.OUT_OF_RANGE.error("value out of range: overflow");
+        }
+        kept[at + sum] = both + product;
     }
 
     private void makeRoom(int groupCount) {
@@ -126,6 +139,8 @@ final class Moments implements Accumulator {
 
     private Double resultAt(int at) {
         double count = kept[at + COUNT];
+        double sumOfY = kept[at + Y] + count * kept[at + FIRST_Y];
+        double sumOfX = kept[at + X] + count * kept[at + FIRST_X];
         double yy = kept[at + YY];
         double xx = kept[at + XX];
         double xy = kept[at + XY];
@@ -145,7 +160,7 @@ final class Moments implements Accumulator {
             case STDDEV_SAMP -> Math.sqrt(xx / (count - 1));
             case CORR -> xy / Math.sqrt(xx * yy);
             case REGR_SLOPE -> xy / xx;
-            case REGR_INTERCEPT -> (kept[at + Y] - kept[at + X] * xy / xx) / count;
+            case REGR_INTERCEPT -> (sumOfY - sumOfX * xy / xx) / count;
             case REGR_R2 -> yy == 0 ? 1 : xy * xy / (xx * yy);
             default -> throw new IllegalStateException(call.kind() + " is no statistic");
         };

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.eval;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
@@ -137,7 +138,15 @@ final class ArrayFunctions {
     }
 
     private static Long position(Args a) {
+        if (a.count() > 2 && a.get(2) == null) {
+            // PostgreSQL looks at the start only if the array may hold the value.
+            if (a.array(0).stream().anyMatch(element -> element == null || a.get(1) != null)) {
+                throw ErrorCode.NULL_NOT_ALLOWED.error("initial position must not be null");
+            }
+            return null;
+        }
         int place = places(a, 0)
+                .skip(Math.max(0, a.wholeOr(2, 1) - 1))
                 .filter(i -> same(a.array(0).get(i), a.get(1)))
                 .findFirst()
                 .orElse(-1);
@@ -146,8 +155,7 @@ final class ArrayFunctions {
 
     /** Whether the first argument holds a value. It holds no NULL. */
     private static Predicate<Object> keysOf(Args a) {
-        Set<Object> keys =
-                places(a, 0).mapToObj(a.array(0)::get).map(Values::key).collect(Collectors.toSet());
+        Set<Object> keys = a.array(0).stream().map(Values::key).collect(Collectors.toSet());
         return value -> value != null && keys.contains(Values.key(value));
     }
 
@@ -199,8 +207,8 @@ final class ArrayFunctions {
     private static String joined(Args a) {
         SqlArray array = a.array(0);
         StringBuilder text = null;
-        Effort.spend(array.size());
         for (int i = 0; i < array.size(); i++) {
+            Effort.step();
             Object element = array.get(i);
             String piece = element != null
                     ? TextFormat.format(array.elements().type(), element)

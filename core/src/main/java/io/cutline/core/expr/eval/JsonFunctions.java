@@ -17,7 +17,7 @@ final class JsonFunctions {
             case JSON_PART ->
                 a -> switch (a.get(1)) {
                     case String name -> JsonText.member(a.text(0), name);
-                    case SqlArray path -> JsonText.path(a.text(0), path, a);
+                    case SqlArray path -> JsonText.path(a.text(0), path);
                     default -> JsonText.element(a.text(0), a.whole(1));
                 };
             case JSON_TEXT -> a -> JsonText.text(a.text(0));

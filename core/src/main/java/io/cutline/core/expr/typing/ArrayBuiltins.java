@@ -68,6 +68,7 @@ final class ArrayBuiltins {
         OPERATORS.add("||", concatenated, array, element, array);
         function(Op.ARRAY_REMOVE, array, array, element);
         function(Op.ARRAY_POSITION, INTEGER, array, element);
+        function(Op.ARRAY_POSITION, INTEGER, array, element, INTEGER);
         function(Op.ARRAY_TO_STRING, TEXT, array, TEXT);
         function(Op.ARRAY_TO_STRING, TEXT, array, TEXT, TEXT);
         operator("@>", Op.ARRAY_CONTAINS, BOOLEAN, array, array);

@@ -1,6 +1,7 @@
 package io.cutline.core.expr.value;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.VectorBuilder;
@@ -52,6 +53,7 @@ final class ArrayText {
         DigitCount digits = new DigitCount();
         if (!accept('}')) {
             do {
+                Effort.step();
                 DigitCount.requireFewElements(elements.size() + 1);
                 String element = accept('"') ? inQuotes() : bare();
                 elements.add(element == null ? null : digits.add(TextFormat.parse(type, element, zone)));

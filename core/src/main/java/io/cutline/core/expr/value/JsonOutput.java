@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.SqlArray;
 import java.util.HexFormat;
 
@@ -14,9 +15,6 @@ public final class JsonOutput {
 
     private static final String SPECIAL = "\"\\\b\f\n\r\t";
     private static final String ESCAPED = "\"\\bfnrt";
-
-    /** A builder that has just grown holds its characters three times over, and each may take two bytes. */
-    private static final long BYTES_PER_CHARACTER = 6;
 
     private JsonOutput() {}
 
@@ -36,6 +34,7 @@ public final class JsonOutput {
     }
 
     private static void append(StringBuilder json, String text, Form form, ValueBudget budget) {
+        Effort.step();
         if (text == null) {
             json.append("null");
         } else if (form == Form.NUMBER_OR_BOOLEAN && !text.equals("NaN") && !text.endsWith("Infinity")) {
@@ -53,7 +52,7 @@ public final class JsonOutput {
     private static void quote(StringBuilder json, String text, ValueBudget budget) {
         long controls =
                 text.chars().filter(c -> c < ' ' || c == '"' || c == '\\').count();
-        budget.cover(BYTES_PER_CHARACTER * (json.length() + text.length() + 5 * controls));
+        budget.cover(ValueBudget.BYTES_PER_BUILT_CHAR * (json.length() + text.length() + 5 * controls));
         json.append('"');
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);

@@ -70,7 +70,7 @@ public final class JsonText {
     }
 
     /** Where a path of names and places leads, or null. */
-    public static String path(String json, SqlArray path, ValueBudget budget) {
+    public static String path(String json, SqlArray path) {
         String part = json;
         for (int i = 0; i < path.size() && part != null; i++) {
             Effort.spend(part.length());

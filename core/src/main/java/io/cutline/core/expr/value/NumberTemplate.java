@@ -12,11 +12,15 @@ import java.util.stream.Collectors;
 
 /** A template of {@code to_char} for a number, such as {@code FM999,990.00}. */
 public final class NumberTemplate {
-    /** A quotation, a field, or one character. */
-    private static final Pattern PART =
-            Pattern.compile("\"[^\"]*+\"?|FM|fm|MI|mi|PR|pr|PL|pl|SG|sg|SP|sp|RN|rn|TH|th|EEEE|eeee|.", Pattern.DOTALL);
+    /** A quotation, an escaped quote, a field, or one character. */
+    private static final Pattern PART = Pattern.compile(
+            "\"(?:\\\\.|[^\"])*+\"?|\\\\\"|FM|fm|MI|mi|PR|pr|PL|pl|SG|sg|SP|sp|RN|rn|TH|th|EEEE|eeee|.",
+            Pattern.DOTALL);
 
-    private static final Set<String> REFUSED = Set.of("PL", "SG", "SP", "RN", "TH", "EEEE", "V", "B", "C", "\\");
+    /** A quote, or a backslash with the character that it escapes. */
+    private static final Pattern QUOTING = Pattern.compile("\"|\\\\(.)", Pattern.DOTALL);
+
+    private static final Set<String> REFUSED = Set.of("PL", "SG", "SP", "RN", "TH", "EEEE", "V", "B", "C");
     private static final Set<String> SIGNS = Set.of("S", "MI", "PR");
     private static final int LONGEST = 1000;
 
@@ -74,7 +78,7 @@ public final class NumberTemplate {
             case "G" -> ",";
             // The C locale has no symbol of currency.
             case "L" -> "\" ";
-            default -> '"' + part.replace("\"", "");
+            default -> '"' + QUOTING.matcher(part).replaceAll("$1");
         };
     }
 

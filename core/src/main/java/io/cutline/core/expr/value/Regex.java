@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * The regular expressions that mean the same in PostgreSQL and in RE2, whose matching takes linear time. The others are
@@ -41,6 +42,14 @@ public final class Regex {
     /** It must end where RE2 ends it. There a {@code [} that ends a range begins no named class. */
     private static final String CLASS =
             "\\[\\^?(?:\\]" + RANGE_END + ")?(?:\\[:\\^?[a-z]+:\\]|\\\\[dDsSwW]|(?:\\\\.|[^\\]])" + RANGE_END + ")*\\]";
+
+    private static final String CHARACTER = "(?:\\\\[^dDsSwW]|(?!\\[:)[^\\]\\\\])";
+
+    /** A class in which each dash is first, last, or between two characters of its own. RE2 takes any other for a plain one. */
+    private static final Predicate<String> HAS_SOUND_RANGES = java.util.regex.Pattern.compile(
+                    "\\[\\^?+(?:[\\]-](?:-C)?+)?+(?:\\[:[a-z]++:\\]|\\\\[dDsSwW]|(?!-)C(?:-C)?+)*+-?\\]"
+                            .replace("C", CHARACTER))
+            .asMatchPredicate();
 
     /** A count, whose upper bound is the group; or an escape, a class or a character. */
     private static final Pattern ITEM =
@@ -141,6 +150,7 @@ public final class Regex {
         if (READ_OTHERWISE
                         .matcher(ESCAPED_SIGN.matcher(pattern).replaceAll("_"))
                         .find()
+                || hasBrokenRange(pattern)
                 || (ignoreCase && pattern.chars().anyMatch(c -> c > 127))) {
             throw unsupported(pattern);
         }
@@ -150,6 +160,17 @@ public final class Regex {
         } catch (PatternSyntaxException _) {
             throw unsupported(pattern);
         }
+    }
+
+    private static boolean hasBrokenRange(String pattern) {
+        if (pattern.contains("[") && pattern.contains("-")) {
+            for (var item = ITEM.matcher(pattern); item.find(); ) {
+                if (item.group().startsWith("[") && !HAS_SOUND_RANGES.test(item.group())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** RE2 takes the Kelvin sign for a k and the long s for an s. To a pattern in ASCII, any other sign beyond it is as good. */

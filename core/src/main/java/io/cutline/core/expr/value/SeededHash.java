@@ -1,10 +1,18 @@
 package io.cutline.core.expr.value;
 
+<<<<<<< HEAD
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.TextDictionary;
+=======
+import io.cutline.core.cpu.Effort;
+import io.cutline.core.data.DoubleVector;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.SqlArray;
+>>>>>>> cdab64b0 (Spend Effort in the functions on arrays, seed their hashes, and mend variances, templates and ranges)
 import io.cutline.core.data.Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -75,6 +83,7 @@ public final class SeededHash {
             case BigInteger number -> of(number.toByteArray());
             case BigDecimal number ->
                 then(of(number.scale()), of(number.unscaledValue().toByteArray()));
+            case Values.ArrayKey(SqlArray array) -> of(array.elements());
             case Object other -> of(other.hashCode());
         };
     }
@@ -84,6 +93,7 @@ public final class SeededHash {
         return Values.mix(earlier) + next;
     }
 
+<<<<<<< HEAD
     /** As {@link #then} with {@link #of(Vector, int)}, for each row. Coded text is not spelled out. */
     public static void thenEach(long[] earlier, Vector next) {
         if (ObjectVector.codesOf(next) instanceof CodedText(TextDictionary dictionary, int[] codes, var _)) {
@@ -100,6 +110,15 @@ public final class SeededHash {
                 earlier[row] = then(earlier[row], of(next, row));
             }
         }
+=======
+    private static long of(Vector elements) {
+        Effort.spend((long) Long.BYTES * elements.size());
+        long hash = of(elements.size());
+        for (int i = 0; i < elements.size(); i++) {
+            hash = then(hash, of(elements, i));
+        }
+        return hash;
+>>>>>>> cdab64b0 (Spend Effort in the functions on arrays, seed their hashes, and mend variances, templates and ranges)
     }
 
     private static long of(byte[] bytes) {

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
@@ -20,6 +21,7 @@ public final class TextArray {
 
     /** @param text null for NULL */
     public void add(String text) {
+        Effort.step();
         bytes += BYTES_PER_ELEMENT + ObjectVector.widthOf(text);
         budget.cover(bytes);
         texts.add(text);

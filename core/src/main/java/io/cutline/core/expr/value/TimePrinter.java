@@ -5,6 +5,7 @@ import static io.cutline.core.expr.value.Intervals.MINUTE;
 import static io.cutline.core.expr.value.Intervals.SECOND;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Interval;
 import io.cutline.core.expr.value.TimeTemplate.Part;
 import java.time.LocalDate;
@@ -53,6 +54,7 @@ public final class TimePrinter {
         StringBuilder text = new StringBuilder();
         long hour = micros / HOUR;
         for (Part part : template.parts()) {
+            Effort.step();
             text.append(
                     switch (part.field()) {
                         case "" -> part.text();

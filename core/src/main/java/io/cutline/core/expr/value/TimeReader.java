@@ -6,6 +6,7 @@ import static io.cutline.core.expr.value.Intervals.SECOND;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.TimeTemplate.Part;
 import java.time.LocalDate;
@@ -68,6 +69,7 @@ public final class TimeReader {
     private void read(List<Part> parts) {
         skipBlanks();
         for (int i = 0; i < parts.size() && at < text.length(); i++) {
+            Effort.step();
             Part part = parts.get(i);
             if (!part.field().isEmpty()) {
                 skipBlanks();

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.cpu.Effort;
 import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.ArrayList;
@@ -10,6 +11,9 @@ import java.util.stream.Stream;
 
 /** A template of {@code to_char}, {@code to_date} or {@code to_timestamp}, such as {@code YYYY-MM-DD}. */
 public record TimeTemplate(List<Part> parts) {
+    /** Each is compared with every field. */
+    private static final int STEPS_PER_PART = 512;
+
     static final List<String> MONTHS =
             Stream.of(Month.values()).map(Month::name).toList();
 
@@ -37,6 +41,7 @@ public record TimeTemplate(List<Part> parts) {
         List<Part> parts = new ArrayList<>();
         boolean quoted = false;
         for (int at = 0; at < template.length(); ) {
+            Effort.spend(STEPS_PER_PART);
             String prefix = quoted ? "" : next(template, at, List.of("FM", "fm", "TM", "tm"));
             at += prefix.length();
             String field = quoted ? "" : next(template, at, FIELDS);

@@ -25,7 +25,7 @@ public final class Values {
     /** Work on a narrower value spends no {@link Effort}: a batch of such is soon over, and their loops are hot. */
     static final int NARROW_WIDTH = 256;
 
-    private record ArrayKey(SqlArray array) {
+    record ArrayKey(SqlArray array) {
         @Override
         public boolean equals(Object other) {
             return other instanceof ArrayKey key && compare(array, key.array) == 0;

@@ -2,6 +2,7 @@ package io.cutline.core.expr.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
@@ -12,6 +13,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,22 @@ class AccumulatorTest {
                             .reduce(BigDecimal::add)
                             .orElse(null));
         }
+    }
+
+    @ParameterizedTest(name = "parts of {0}")
+    @ValueSource(ints = {1, 3, 4})
+    void largeValuesThatLieCloseTogetherKeepTheDigitsOfTheirVariance(int rowsInPart) {
+        AggregateCall call = new AggregateCall(Kind.VAR_POP, Type.DOUBLE, List.of(0), false, -1);
+        Accumulator whole = Accumulator.of(call, List.of(Type.DOUBLE));
+        Stream.of(0, 1, 3, 8)
+                .map(x -> 1.7e15 + x)
+                .gather(Gatherers.windowFixed(rowsInPart))
+                .forEach(some -> {
+                    Accumulator part = Accumulator.of(call, List.of(Type.DOUBLE));
+                    part.add(new Batch(some.size(), List.of(Vector.of(Type.DOUBLE, some))), new int[some.size()], 1);
+                    whole.merge(part.state(1), new int[1], 1);
+                });
+        assertThat((Double) whole.result(1).get(0)).isCloseTo(9.5, within(1e-14));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
@@ -28,6 +29,23 @@ class RegexMemoryTest {
         usedBytes += bytes;
         peakBytes = Math.max(peakBytes, usedBytes);
     };
+
+    @Test
+    void patternsOfFunctionsAndInArraysAreCharged() {
+        Expr text = new Expr.Ref(0, Type.TEXT);
+        Expr patterns = new Expr.Literal(Type.TEXT_ARRAY, SqlArray.of(Type.TEXT, List.of(LARGE)));
+        for (Expr call : List.of(
+                Exprs.call(Op.REGEXP_LIKE, Type.BOOLEAN, text, new Expr.Literal(Type.TEXT, LARGE)),
+                Exprs.call(Op.ANY, Type.BOOLEAN, text, patterns, new Expr.Literal(Type.TEXT, "~")))) {
+            peakBytes = 0;
+            assertThat(Evaluator.compile(call)
+                            .filter(ROWS, new Scratch(account))
+                            .rows())
+                    .isZero();
+            assertThat(peakBytes).isGreaterThan(5 << 20);
+            assertThat(usedBytes).isZero();
+        }
+    }
 
     @Test
     void patternsAreChargedOneAtATimeAndOnlyWhileTheyRun() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
@@ -27,6 +28,8 @@ class StoppingTest {
     private static final Batch MANY_ROWS =
             new Batch(1000, List.of(Vector.of(Type.BIGINT, Collections.nCopies(1000, 1L))));
     private static final Expr LONG_TEXT = text("x".repeat(1_500_000));
+    private static final Expr MANY_NUMBERS =
+            new Expr.Literal(Type.BIGINT_ARRAY, SqlArray.of(Type.BIGINT, Collections.nCopies(20_000, 1L)));
     private static final BigDecimal HUGE = new BigDecimal("1e20000").setScale(0);
 
     @SuppressWarnings("ReturnValueIgnored") // Only the work counts.
@@ -42,7 +45,18 @@ class StoppingTest {
                 inOneValue(Op.MATCH, Type.BOOLEAN, text("x ".repeat(100_000)), text("y")),
                 inOneValue(Op.STRPOS, Type.INTEGER, LONG_TEXT, text("xxxy")),
                 inOneValue(Op.STRPOS, Type.INTEGER, LONG_TEXT, text("x".repeat(100) + "y")),
-                inOneValue(Op.TRANSLATE, Type.TEXT, text("x".repeat(1000)), text("y".repeat(1000)), text("")),
+                inOneValue(Op.TRANSLATE, Type.TEXT, LONG_TEXT, text("y".repeat(1000)), text("")),
+                inOneValue(Op.REGEX, Type.BOOLEAN, LONG_TEXT, text(".{1000}.{1000}.{1000}y")),
+                inOneValue(Op.REGEXP_COUNT, Type.INTEGER, LONG_TEXT, text("x*y|x")),
+                inOneValue(Op.REGEXP_REPLACE, Type.TEXT, text("x".repeat(100_000)), text("x"), text("y")),
+                inOneValue(Op.STRING_TO_ARRAY, Type.TEXT_ARRAY, text("x,".repeat(20_000)), text(",")),
+                inOneValue(Op.CAST, Type.INTEGER_ARRAY, text("{" + "1,".repeat(20_000) + "1}")),
+                inOneValue(Op.CAST, Type.TEXT, MANY_NUMBERS),
+                inOneValue(Op.CAST, Type.TEXT_ARRAY, MANY_NUMBERS),
+                inOneValue(Op.ARRAY_DISTINCT, Type.BIGINT_ARRAY, MANY_NUMBERS),
+                inOneValue(Op.ARRAY_CONTAINS, Type.BOOLEAN, MANY_NUMBERS, MANY_NUMBERS),
+                inOneValue(Op.ARRAY_TO_STRING, Type.TEXT, MANY_NUMBERS, text(",")),
+                inOneValue(Op.TO_CHAR, Type.TEXT, new Expr.Literal(Type.TIMESTAMP, 0L), text("x".repeat(20_000))),
                 inOneValue(Op.LN, Type.NUMERIC, numeric("3e-1000")),
                 inOneValue(Op.EXP, Type.NUMERIC, numeric("5000")),
                 Named.of("folding", () -> Folding.foldRoot(power)),
