@@ -98,6 +98,33 @@ class ImportTest {
         assertThat(copy.get("/absent").status()).isEqualTo(404);
     }
 
+    @Test
+    void whatWouldGiveAnotherSetOfDocumentsIsRefused() throws IOException {
+        source.put("/tenants", """
+                {"settings": {"number_of_shards": 4}, "aliases": {"first": {"filter": {"term": {"tenant": 0}}}}}""").require();
+        for (int tenant = 0; tenant < 4; tenant++) {
+            source.put("/tenants/_doc/PO-1?routing=" + tenant, "{\"tenant\": " + tenant + "}")
+                    .require();
+        }
+        for (var refusal : Map.of("tenants", "custom routing", "first", "only a part of tenants")
+                .entrySet()) {
+            Program run = Program.run(Map.of(), command(refusal.getKey()));
+            assertThat(run.exitCode()).as(run.output()).isEqualTo(4);
+            assertThat(run.output()).contains(refusal.getValue());
+            assertThat(copy.get("/" + refusal.getKey()).status()).isEqualTo(404);
+        }
+    }
+
+    @Test
+    void aCopyWithAnotherCountIsAFailure() throws IOException {
+        source.put("/counted/_doc/1", "{}").require();
+        copy.put("/counted", "{}").require();
+        copy.put("/counted/_doc/stray", "{}").require();
+        Program run = Program.run(Map.of(), command("counted"));
+        assertThat(run.output()).contains("OpenSearch has 1 documents, and counted has 2");
+        assertThat(run.exitCode()).isEqualTo(1);
+    }
+
     @ParameterizedTest(name = "external versions: {0}")
     @ValueSource(booleans = {false, true})
     void aCopyEqualsItsSourceAfterACrashAmidWritesAndDeletes(boolean versioned)

@@ -21,7 +21,7 @@ import org.apache.commons.csv.QuoteMode;
  * @param padded whether spaces follow each delimiter, and so are no part of the cells
  */
 record CsvLayout(TextFile file, int skip, char delimiter, boolean quoted, boolean padded) {
-    private static final String DELIMITERS = ",;\t|";
+    private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final int SAMPLE_ROWS = 1_000;
     private static final Pattern EXCEL_HINT = Pattern.compile("\"?sep=(.)\"?");
     private static final Pattern ENCLOSED = Pattern.compile("\"(?:[^\"]++|\"\")*+\"");
@@ -75,7 +75,7 @@ record CsvLayout(TextFile file, int skip, char delimiter, boolean quoted, boolea
         List<Character> inHeader = new ArrayList<>();
         List<Character> fitting = new ArrayList<>();
         List<Character> belowHeader = new ArrayList<>();
-        for (char each : DELIMITERS.toCharArray()) {
+        for (char each : DELIMITERS) {
             List<Integer> widths = new CsvLayout(file, skip, each, each != '\t', each != '\t').firstWidths();
             int header = widths.isEmpty() ? 1 : widths.getFirst();
             if (header > 1) {

@@ -10,6 +10,7 @@ import io.cutline.tools.util.Threads;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -32,12 +34,13 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description = {
             "Copies an index from a running OpenSearch, while writers write to both. See docs/migrating.md.",
-            "If it stops, run it again. Exits with 1 if any document was rejected."
+            "If it stops, run it again. Exits with 1 if any document was rejected, or the counts differ."
         })
 public final class ImportCommand implements Callable<Integer> {
     /** Deletes are remembered this long while an import is unfinished. */
     private static final String UNTIL_IT_ENDS = "3650d";
 
+    private static final Duration WRITES_UNDER_WAY = Duration.ofSeconds(5);
     private static final int MOST_PAGE_SIZE = 10_000;
 
     @Parameters(
@@ -116,8 +119,26 @@ public final class ImportCommand implements Callable<Integer> {
         }
         copy.putSettings(Collections.singletonMap("gc_deletes", null));
         copy.refresh();
+        boolean agree = countsAgree();
         progress.delete();
-        return progress.state().rejected() == 0 ? 0 : 1;
+        return agree && progress.state().rejected() == 0 ? 0 : 1;
+    }
+
+    /** Writes that are under way are in one index and not yet in the other, so only a source at rest can show a difference. */
+    private boolean countsAgree() {
+        List<Long> before = source.position();
+        long there = source.count();
+        long here = copy.count();
+        if (here != there) {
+            LockSupport.parkNanos(WRITES_UNDER_WAY.toNanos());
+            here = copy.count();
+        }
+        System.out.printf("OpenSearch has %,d documents, and %s has %,d%n", there, copy.name(), here);
+        if (here != there && !source.position().equals(before)) {
+            System.out.println("They are being written to. Compare them again while the writers pause.");
+            return true;
+        }
+        return here == there;
     }
 
     private void create() {

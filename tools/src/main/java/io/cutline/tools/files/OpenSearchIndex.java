@@ -21,6 +21,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * An index of a running OpenSearch, read shard by shard in the order of sequence numbers. A place in that order needs no scroll
@@ -56,11 +58,27 @@ final class OpenSearchIndex {
         }
         url = root + RemoteIndex.escape(found.fieldNames().next());
         description = found.elements().next();
+        JsonNode alias = description.path("aliases").path(name);
+        if (alias.has("filter") || alias.has("search_routing")) {
+            throw new IllegalStateException(
+                    "%s is an alias that shows only a part of %s; import that index, and filter it in SQL"
+                            .formatted(name, found.fieldNames().next()));
+        } else if (!found.has(name) && alias.isMissingNode()) {
+            throw new IllegalStateException(name + " must be the whole name of an index or an alias");
+        } else if (mappings().at("/_routing/required").asBoolean()) {
+            throw routed(name);
+        }
         JsonNode source = mappings().path("_source");
         if (!source.path("enabled").asBoolean(true) || source.has("includes") || source.has("excludes")) {
             throw new IllegalStateException(
                     name + " does not keep its documents whole in _source, so they cannot be copied");
         }
+    }
+
+    private static IllegalStateException routed(String what) {
+        return new IllegalStateException(
+                what
+                        + " has custom routing, under which an id may stand for several documents; reindex with ids that are unique and no routing");
     }
 
     JsonNode mappings() {
@@ -87,6 +105,15 @@ final class OpenSearchIndex {
 
     long count() {
         return Json.parse(send(url + "/_count", null, PATIENCE)).path("count").asLong();
+    }
+
+    /** Differs from one call to the next if the index was written to in between. */
+    List<Long> position() {
+        refresh();
+        return LongStream.concat(
+                        LongStream.of(count()), IntStream.range(0, shards()).mapToLong(this::lastSeqNo))
+                .boxed()
+                .toList();
     }
 
     /** The highest sequence number among a shard's documents, or -1. */
@@ -133,6 +160,7 @@ final class OpenSearchIndex {
             json.skipChildren();
             switch (key) {
                 case "_id" -> id = json.getText();
+                case "_routing" -> throw routed("the document " + id);
                 case "_seq_no" -> seqNo = json.getLongValue();
                 case "_version" -> version = json.getLongValue();
                 case "_source" ->

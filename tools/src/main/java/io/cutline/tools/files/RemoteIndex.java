@@ -94,6 +94,10 @@ record RemoteIndex(RestClient rest, String name) {
                 .map(found -> Json.parseExactly(found.body()).path("_source"));
     }
 
+    long count() {
+        return rest.get(path() + "/_count").require().required("count").asLong();
+    }
+
     /** Waits until SQL sees what has been written. */
     JsonNode refresh() {
         return rest.post(path() + "/_refresh", "").require();
