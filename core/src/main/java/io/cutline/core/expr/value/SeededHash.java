@@ -1,18 +1,12 @@
 package io.cutline.core.expr.value;
 
-<<<<<<< HEAD
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
-import io.cutline.core.data.TextDictionary;
-=======
-import io.cutline.core.cpu.Effort;
-import io.cutline.core.data.DoubleVector;
-import io.cutline.core.data.LongVector;
-import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
->>>>>>> cdab64b0 (Spend Effort in the functions on arrays, seed their hashes, and mend variances, templates and ranges)
+import io.cutline.core.data.TextDictionary;
 import io.cutline.core.data.Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -93,7 +87,6 @@ public final class SeededHash {
         return Values.mix(earlier) + next;
     }
 
-<<<<<<< HEAD
     /** As {@link #then} with {@link #of(Vector, int)}, for each row. Coded text is not spelled out. */
     public static void thenEach(long[] earlier, Vector next) {
         if (ObjectVector.codesOf(next) instanceof CodedText(TextDictionary dictionary, int[] codes, var _)) {
@@ -110,7 +103,8 @@ public final class SeededHash {
                 earlier[row] = then(earlier[row], of(next, row));
             }
         }
-=======
+    }
+
     private static long of(Vector elements) {
         Effort.spend((long) Long.BYTES * elements.size());
         long hash = of(elements.size());
@@ -118,7 +112,6 @@ public final class SeededHash {
             hash = then(hash, of(elements, i));
         }
         return hash;
->>>>>>> cdab64b0 (Spend Effort in the functions on arrays, seed their hashes, and mend variances, templates and ranges)
     }
 
     private static long of(byte[] bytes) {
