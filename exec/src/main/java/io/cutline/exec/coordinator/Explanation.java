@@ -179,7 +179,7 @@ final class Explanation {
                 ? "not sent, but checked at the join"
                 : format(
                         "keys=%,d in exact batches=%,d%s",
-                        count, Math.ceilDiv(count, cap), sent.numbered().contains(key) ? ", as numbers" : "");
+                        count, Math.ceilDiv(count, cap), sent.numbered.contains(key) ? ", as numbers" : "");
     }
 
     private void actual(ScanReport report, String indent) {

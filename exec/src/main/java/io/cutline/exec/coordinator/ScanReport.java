@@ -7,6 +7,7 @@ import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.StageSplit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -18,6 +19,7 @@ final class ScanReport {
     final StageSplit split;
     final Map<KeyFilter, Integer> lists;
     final Map<KeyFilter, FilterSize> filters = new HashMap<>();
+    final Set<KeyFilter> numbered;
     final long keysSent;
     private volatile Supplier<Traffic> traffic = () -> Traffic.NONE;
     private final AtomicLong rows = new AtomicLong();
@@ -28,6 +30,7 @@ final class ScanReport {
         this.scan = scan;
         this.split = split;
         lists = keys.lists();
+        numbered = keys.numbered();
         keys.filters()
                 .forEach((key, filter) -> filters.put(
                         key, new FilterSize(filter.keys(), filter.bits().sizeInBytes())));

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class ScanReportTest {
     @Test
     void aScanThatHasEndedNoLongerRefersToItsExchange() {
-        ScanReport report = new ScanReport(null, null, new SentKeys(Map.of(), Map.of(), Set.of()));
+        ScanReport report = new ScanReport(null, null, new SentKeys(Map.of(), Map.of(), Set.of(), Set.of()));
         AtomicInteger asked = new AtomicInteger();
         report.follow(() -> {
             asked.incrementAndGet();

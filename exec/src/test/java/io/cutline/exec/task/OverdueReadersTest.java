@@ -15,6 +15,8 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.wire.Codec;
+import io.cutline.exec.coordinator.TestNetwork;
+import io.cutline.exec.keys.Translator;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
@@ -22,6 +24,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
+import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -76,24 +79,34 @@ class OverdueReadersTest {
     void aPageStartsOverAtTheSameCut() throws IOException {
         List<ShardReader> scanned = new CopyOnWriteArrayList<>();
         var spec = new ScanSpec(List.of(Column.ID), Expr.TRUE, List.of(), List.of(0));
-        var fragment = new Fragment(Fragment.Goal.ROWS, TARGET, spec, List.of(), Map.of(), List.of());
+        var fragment = new Fragment(Fragment.Goal.ROWS, TARGET, spec, List.of());
         var request = new ScanRequest(
                 UUID.randomUUID(),
                 Optional.of(Packed.of(Codec.of(Fragment.class), fragment)),
+                List.of(),
+                Optional.empty(),
                 List.of(ShardCursor.start(0, 0)),
                 true,
                 60_000,
                 1,
-                Priority.NORMAL);
+                Priority.NORMAL,
+                false,
+                Optional.empty());
         try (ThreadScheduler scheduler = new ThreadScheduler("test");
                 Worker worker = new Worker(
                         (_, _, _) -> Optional.of(shard),
                         new EndlessAtFirst(store, scanned),
+                        new Translator(
+                                new TestNetwork().join("n0"),
+                                scheduler,
+                                store.dictionaries(),
+                                Runnable::run,
+                                Optional.empty()),
                         scheduler,
                         () -> Memory.ofNode(1L << 30),
                         new CpuScheduler(1),
                         1 << 20)) {
-            var reply = worker.start(request, true);
+            var reply = worker.start(request);
             await().atMost(Duration.ofSeconds(60)).until(() -> !scanned.isEmpty());
             flushMuch();
 
@@ -158,6 +171,11 @@ class OverdueReadersTest {
         @Override
         public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Dictionaries dictionaries() {
+            return store.dictionaries();
         }
 
         @Override

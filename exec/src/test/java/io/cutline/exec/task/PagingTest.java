@@ -133,7 +133,8 @@ class PagingTest {
                             () -> new ScanTask(request, fragment, cpu, PAGE_BYTES, () -> false)
                                     .run(readers, Stopwatch.since(System.nanoTime()), true),
                             cpu.executor(Priority.NORMAL))
-                    .join();
+                    .join()
+                    .orElseThrow();
         }
     }
 
