@@ -1,7 +1,6 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
-import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.Shard;
 import io.cutline.shard.column.Codes;
@@ -260,7 +259,7 @@ public final class Memtable extends Part {
     public boolean hasTerms(String column) {
         Mapping known = mapping;
         int position = Document.position(known, column);
-        return isId(column) || (position >= 0 && known.fields().get(position).type() == FieldType.TEXT);
+        return isId(column) || (position >= 0 && known.fields().get(position).type().isFullText());
     }
 
     @Override

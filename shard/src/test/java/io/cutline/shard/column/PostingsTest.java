@@ -66,7 +66,7 @@ class PostingsTest {
         Codes.Builder codes = new Codes.Builder(plain.size(), null);
         plain.forEach(codes::add);
 
-        Postings postings = new Postings.Builder(null).catchUp(codes.build());
+        Postings postings = new ChainedPostings.Builder(null).catchUp(codes.build());
 
         check(new Taken(codes.build(), postings), plain, new long[] {1, inverse, plain.getLast()});
     }

@@ -29,12 +29,33 @@ class FieldOptionsTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             LONG          ; ;                          '5'                 ; 5
-            LONG          ; ;                          '-5.9'              ; -5
-            LONG          ; ;                          1e-999999999        ; 0
+            LONG          ; ;                          '5.00'              ; 5
+            LONG          ; ;                          19.99               ; refused
+            LONG          ; ;                          '19.99'             ; refused
+            LONG          ; ;                          '01067'             ; refused
+            LONG          ; ;                          '+4930'             ; refused
+            LONG          ; ;                          '1E5'               ; refused
+            LONG          ; ;                          '١٢'                ; refused
+            LONG          ; ;                          1e-999999999        ; refused
+            LONG          ; COERCE_WITH_LOSS=;         '-5.9'              ; -5
+            LONG          ; COERCE_WITH_LOSS=;         '01067'             ; 1067
+            LONG          ; COERCE_WITH_LOSS=;         1e-999999999        ; 0
+            FLOAT         ; ;                          '01067'             ; refused
+            FLOAT         ; ;                          '-1.5e3'            ; -1500.0
+            FLOAT         ; ;                          9007199254740993    ; refused
+            DOUBLE        ; ;                          '9007199254740993'  ; refused
+            DOUBLE        ; ;                          '9007199254740992'  ; 9.007199254740992E15
+            BOOLEAN       ; ;                          ''                  ; refused
+            BOOLEAN       ; COERCE_WITH_LOSS=;         ''                  ; false
+            UNSIGNED_LONG ; IGNORE_MALFORMED=;         9223372036854775808 ; refused
             LONG          ; ;                          '1e999999999'       ; refused
             LONG          ; ;                          ''                  ; null
             LONG          ; ;                          true                ; refused
-            LONG          ; ;                          [5]                 ; refused
+            LONG          ; ;                          [5]                 ; 5
+            LONG          ; ;                          []                  ; null
+            LONG          ; ;                          [null,[5]]          ; 5
+            LONG          ; ;                          [5,5]               ; refused
+            KEYWORD       ; IGNORE_ABOVE=3;            ['four','one']      ; one
             BYTE          ; ;                          128                 ; refused
             UNSIGNED_LONG ; ;                          -1                  ; refused
             FLOAT         ; ;                          '0.1'               ; 0.1
@@ -49,11 +70,14 @@ class FieldOptionsTest {
             IP            ; ;                          '::1'               ; ::1
             IP            ; ;                          '10.1'              ; refused
             INTEGER       ; IGNORE_MALFORMED=;         'many'              ; null
-            INTEGER       ; IGNORE_MALFORMED=;         [1]                 ; refused
+            INTEGER       ; IGNORE_MALFORMED=;         [1,2]               ; refused
             LONG          ; ARRAY=;                    7                   ; [7]
             LONG          ; ARRAY=;                    []                  ; []
             LONG          ; ARRAY=;                    null                ; null
-            LONG          ; ARRAY=;                    [2,null,['1',2]]    ; [2, 1, 2]
+            LONG          ; ARRAY=;                    [2,null,['1',2]]    ; [2, null, 1, 2]
+            LONG          ; ARRAY=;                    [null]              ; [null]
+            LONG          ; ARRAY=;                    ['',1]              ; [null, 1]
+            LONG          ; ARRAY=;                    [1,1.5]             ; refused
             LONG          ; ARRAY=;                    [1,{}]              ; refused
             DATE          ; ;                          '1700000000000'     ; 2023-11-14T22:13:20Z
             DATE          ; ;                          '2024-03'           ; 2024-03-01T00:00:00Z
@@ -62,6 +86,42 @@ class FieldOptionsTest {
             DATE          ; FORMAT=dd.MM.yyyy||date;   '30.02.2024'        ; refused
             DATE          ; FORMAT=yyyyMMdd;           20240229            ; 2024-02-29T00:00:00Z
             DATE          ; FORMAT=yyyy-MM-dd hh:mm;   '2024-01-01 03:00'  ; refused
+            DATE          ; ;                          2024                ; 2024-01-01T00:00:00Z
+            DATE          ; ;                          -2024               ; 1969-12-31T23:59:57.976Z
+            DATE          ; ;                          86400000            ; 1970-01-02T00:00:00Z
+            DATE          ; ;                          1.7e12              ; 2023-11-14T22:13:20Z
+            DATE          ; ;                          1700000000000.5     ; 2023-11-14T22:13:20Z
+            DATE          ; ;                          1e999999999         ; refused
+            DATE          ; ;                          '20240106'          ; refused
+            DATE          ; ;                          '1700000000'        ; refused
+            DATE          ; ;                          '20240106120000'    ; refused
+            DATE          ; ;                          '2024-1-5'          ; refused
+            DATE          ; COERCE_WITH_LOSS=;         '86400000'          ; 1970-01-02T00:00:00Z
+            DATE          ; FORMAT=epoch_millis;       2024                ; 1970-01-01T00:00:02.024Z
+            DATE          ; FORMAT=epoch_second;       1.7e9               ; 2023-11-14T22:13:20Z
+            DATE          ; FORMAT=date_optional_time; '2024-1-5T3:4'      ; 2024-01-05T03:04:00Z
+            DATE          ; FORMAT=year_month;         '2024-3'            ; 2024-03-01T00:00:00Z
+            DATE          ; FORMAT=week_date;          '2021-W01-1'        ; 2021-01-04T00:00:00Z
+            DATE          ; FORMAT=ordinal_date;       '2024-060'          ; 2024-02-29T00:00:00Z
+            DATE          ; FORMAT=yyyy-'Q'Q;          '2024-Q3'           ; 2024-07-01T00:00:00Z
+            DATE          ; FORMAT=yyyy-'Q'Q-MM;       '2024-Q3-01'        ; refused
+            DATE          ; FORMAT=YYYY-'W'ww-e;       '2021-W01-1'        ; 2021-01-04T00:00:00Z
+            DATE          ; FORMAT=YYYY-'W'ww;         '2020-W53'          ; 2020-12-28T00:00:00Z
+            DATE          ; FORMAT=YYYY-'W'ww;         '2021-W53'          ; refused
+            DATE          ; FORMAT=yyyy-'W'ww;         '2021-W10'          ; 2021-03-08T00:00:00Z
+            DATE          ; FORMAT=YYYY-MM-dd;         '2024-03-05'        ; refused
+            DATE          ; FORMAT=yyyy dd;            '2024 17'           ; 2024-01-17T00:00:00Z
+            DATE          ; FORMAT=yyyy-MM EEE;        '2024-03 Tue'       ; refused
+            DATE          ; FORMAT=yyyy-MM W;          '2024-03 3'         ; refused
+            DATE          ; FORMAT=yyyy-MM-dd mm;      '2024-03-05 30'     ; refused
+            DATE          ; FORMAT=yyyy-MM-dd HH ss;   '2024-03-05 10 30'  ; refused
+            DATE          ; FORMAT=yyyy-MM-dd a;       '2024-03-05 PM'     ; refused
+            DATE          ; FORMAT=d MMMM yyyy;        '5 March 2024'      ; 2024-03-05T00:00:00Z
+            DATE          ; FORMAT=d MMM yyyy h a;     '5 Sep 2024 3 PM'   ; 2024-09-05T15:00:00Z
+            DATE          ; ; '2024-01-05T10:00:00,5+01'                   ; 2024-01-05T09:00:00.500Z
+            DATE          ; ; '2024-01-05T10:00:00+0530'                   ; 2024-01-05T04:30:00Z
+            DATE          ; ; '2024-07-05T10:00:00Europe/Paris'            ; 2024-07-05T08:00:00Z
+            DATE          ; ; '2024-10-27T02:30:00+01:00[Europe/Paris]'    ; 2024-10-27T01:30:00Z
             DATE_NANOS    ; ; '2024-01-01T00:00:00.123456789Z'             ; 2024-01-01T00:00:00.123456Z
             """)
     void readsAValue(FieldType type, String option, String value, String expected) {
@@ -121,6 +181,51 @@ class FieldOptionsTest {
         parser.parse(json("{'o':[{'many':1},{'many':2}]}"));
         assertRefused(parser, json("{'o':[{'one':1}]}"), ErrorCode.BAD_DOCUMENT);
         assertRefused(parser, json("{'o':{'many':[" + "1,".repeat(100_000) + "1]}}"), ErrorCode.BAD_DOCUMENT);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            'o':[{'a':1},{'a':2,'b':10}]                  ; [1, 2]          ; [null, 10]
+            'o':[{'b':10},null,{},{'a':4,'b':null}]       ; [null, null, null, 4] ; [10, null, null, null]
+            'o':[{'a':1,'b':[]},[{'a':2,'b':[10]}]]       ; [1, 2]          ; [null, 10]
+            'o':[{'a':1}]                                 ; [1]             ; [null]
+            'o':[]                                        ; []              ; []
+            'o':{'a':1}                                   ; [1]             ; null
+            'o.b':7,'o':[{'a':1,'b':10}]                  ; [1]             ; null
+            """)
+    void theValuesOfOneObjectStandAtOnePlaceInEachArray(String members, String a, String b) {
+        assertThat(Stream.of("o.a", "o.b").map(name -> elements(name, "{" + members + "}")))
+                .containsExactly(a, b);
+    }
+
+    @Test
+    void soDoThoseOfAnObjectInAnInnerArray() {
+        String source = "{'o':[{},{'p':[{'a':1},{'b':2}]},{'p':[]},{'p.b':3}]}";
+        assertThat(elements("o.p.a", source)).isEqualTo("[null, 1, null, null, null]");
+        assertThat(elements("o.p.b", source)).isEqualTo("[null, null, 2, null, 3]");
+    }
+
+    private static String elements(String name, String source) {
+        return String.valueOf(DocumentParser.readerOf(field(name, FieldType.LONG, "ARRAY=").column()).apply(json(source)));
+    }
+
+    @Test
+    void inADateWithoutOptionsEveryNumberIsMilliseconds() {
+        DocumentParser parser = new DocumentParser(new Mapping(List.of(new Mapping.Field("f", FieldType.DATE))));
+        assertThat(parser.parse(json("{'f':2024}"))).containsExactly(2_024_000L);
+        for (String value : List.of("'2024'", "[1]", "1.5", "'2024-01-05T10:00:00,5'", "'2024-01-05T10:00UTC'")) {
+            assertRefused(parser, json("{'f':" + value + "}"), ErrorCode.BAD_DOCUMENT);
+        }
+    }
+
+    @Test
+    void aNewFieldLosesNoCentsAndNoZeros() {
+        Mapping empty = dynamic(Map.of("", Mapping.Dynamic.TRUE));
+        Write first = new Write.Create("id", json("{'total':100,'prices':[1,2.5]}"));
+        DocumentParser parser = new DocumentParser(empty.with(NewFields.of(empty, List.of(first))));
+        assertThat(parser.mapping().fields()).map(Mapping.Field::type).containsExactly(FieldType.LONG, FieldType.FLOAT);
+        assertRefused(parser, json("{'total':19.99}"), ErrorCode.BAD_DOCUMENT);
+        assertRefused(parser, json("{'total':'01067'}"), ErrorCode.BAD_DOCUMENT);
     }
 
     private static String object(Random random, int depth) {

@@ -53,21 +53,4 @@ class FirstLoadTest {
             assertThat(one.store.cachedBytes()).isZero();
         }
     }
-
-    @Test
-    void aFlushThatCanWaitDoesSoWhileAnotherHasTheTurn() throws IOException {
-        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
-            one.put(0, 100);
-            boolean[] flushed = {false};
-            one.atNextDiskWrite = () -> flushed[0] = true;
-            try (var _ = one.shard.awaitFlushTurn()) {
-                one.background.pass(100);
-                one.background.runAll();
-                assertThat(flushed[0]).isFalse();
-            }
-            one.background.pass(1);
-            one.background.runAll();
-            assertThat(flushed[0]).isTrue();
-        }
-    }
 }

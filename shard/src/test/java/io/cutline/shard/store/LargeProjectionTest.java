@@ -128,15 +128,7 @@ class LargeProjectionTest {
                     LiveShard.class.getClassLoader(), new Class<?>[] {LiveShard.class}, writtenOnceOpened);
             SharedField key = cache.field(OneShard.INDEX, OneShard.COLUMNS.get(2));
             ChildPool memory = pool.child(MemoryUse.PROJECTIONS);
-            try (var projections = new Projections(
-                    ProjectionMode.AUTO,
-                    ROWS,
-                    cache,
-                    memory,
-                    List.of(busy),
-                    Runnable::run,
-                    new Projections.Builders(Runnable::run, Runnable::run),
-                    () -> 0)) {
+            try (Projections projections = projectionsOf(busy, cache, memory)) {
                 for (int asked = 0; asked < 3; asked++) {
                     projections.sharing(List.of(reader), new Need(key, Set.of(key), ROWS, ROWS));
                 }
@@ -144,6 +136,51 @@ class LargeProjectionTest {
                 assertThat(memory.usedBytes() > 0).isEqualTo(built);
             }
         }
+    }
+
+    /** The node keeps 100 KB of writes for those who follow them, and each step of this build sees 70 KB at a time. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "4, false"})
+    void aLongBuildKeepsUpWithTheWritesOrIsGivenUpAtOnce(int entriesPerStep, boolean built) throws IOException {
+        MemoryPool pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 26, MemoryUse.MEMTABLES, 100_000L));
+        ColumnCache cache = new ColumnCache(pool);
+        SharedField key = cache.field(OneShard.INDEX, OneShard.COLUMNS.get(2));
+        Need need = new Need(key, Set.of(key), ROWS, ROWS);
+        ChildPool memory = pool.child(MemoryUse.PROJECTIONS);
+        try (OneShard one = new OneShard(folder, new Limits(pool, 1 << 27, Duration.ofSeconds(60), ROWS))) {
+            one.put(0, ROWS);
+            int[] steps = {0};
+            InvocationHandler writtenAtEachStep = (_, method, arguments) -> {
+                if (method.getName().equals("lastChange") && steps[0]++ < 6) {
+                    for (int entry = 0; entry < entriesPerStep; entry++) {
+                        one.put(0, 400);
+                    }
+                    cache.advance();
+                }
+                return method.invoke(one.shard, arguments);
+            };
+            var busy = (LiveShard) Proxy.newProxyInstance(
+                    LiveShard.class.getClassLoader(), new Class<?>[] {LiveShard.class}, writtenAtEachStep);
+            try (Projections projections = projectionsOf(busy, cache, memory)) {
+                try (ShardReader reader = Scans.open(one.shard, ROWS - 1)) {
+                    for (int asked = 0; asked < 3; asked++) {
+                        projections.sharing(List.of(reader), need);
+                    }
+                }
+                projections.maintain();
+
+                assertThat(memory.usedBytes() > 0).isEqualTo(built);
+                try (ShardReader reader = Scans.open(one.shard, one.shard.maxSeqNo())) {
+                    projections.read(List.of(reader), need).close();
+                }
+                assertThat(projections.scansServed()).isEqualTo(built ? 1 : 0);
+            }
+        }
+    }
+
+    private static Projections projectionsOf(LiveShard shard, ColumnCache cache, ChildPool memory) {
+        var builders = new Projections.Builders(Runnable::run, Runnable::run);
+        return new Projections(ProjectionMode.AUTO, ROWS, cache, memory, List.of(shard), Runnable::run, builders, () -> 0);
     }
 
     @Test

@@ -34,6 +34,9 @@ import org.apache.lucene.util.StringHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 
 /** No table of Lucene's is given more than a few thousand values of one hash, each of which would pass all before it. */
@@ -42,6 +45,7 @@ class LuceneCollisionsTest {
             List.of(new Mapping.Field("key", FieldType.KEYWORD), new Mapping.Field("body", FieldType.TEXT)));
     private static final int BITS = 13;
     private static final int MOST_IN_A_TABLE = 4_000;
+    private static final int LONGEST_OVERFLOW = 14_000;
     private static final List<String> COLLIDING = words("lⰴaa'l", "ăѩaav0");
 
     @TempDir
@@ -102,20 +106,19 @@ class LuceneCollisionsTest {
         assertThat(rowsWith("body", "absent")).isZero();
     }
 
-    /** A new version of Lucene may read its seed elsewhere. */
-    @Test
-    void luceneTakesTheSeedThatIsDrawnForIt() throws Exception {
-        Properties before = (Properties) System.getProperties().clone();
-        URL jar = StringHelper.class.getProtectionDomain().getCodeSource().getLocation();
-        try (URLClassLoader fresh = new URLClassLoader(new URL[] {jar}, ClassLoader.getPlatformClassLoader())) {
-            Crowding.drawSeed();
-            assertThat(fresh.loadClass(StringHelper.class.getName())
-                            .getField("GOOD_FAST_HASH_SEED")
-                            .getInt(null))
-                    .isEqualTo(System.getProperty("tests.seed").hashCode());
-        } finally {
-            System.setProperties(before);
-        }
+    /** Lucene's seed is the time at which the process started, so a client can work out where a value will lie. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 10_000})
+    void valuesThatOnlyLieSideBySideInLucenesTableEndASegmentToo(int slots) throws IOException {
+        List<String> neighbours = IntStream.iterate(0, n -> n + 1)
+                .mapToObj(n -> "v" + n)
+                .filter(value -> (new BytesRef(value).hashCode() & 0x1FFFF) < slots)
+                .limit(40_000)
+                .toList();
+        AtomicInteger ids = new AtomicInteger();
+        flush(neighbours, value -> index("d" + ids.incrementAndGet(), "key", value));
+
+        assertThat(parts()).allMatch(part -> part.rows() < slots + LONGEST_OVERFLOW);
     }
 
     private void flush(List<String> values, Function<String, Write> document) throws IOException {

@@ -100,6 +100,7 @@ final class Model {
             case Write.Update update -> update.expected();
             case Write.Delete delete -> delete.expected();
             case Write.Create _ -> Optional.empty();
+            case Write.UpdateBySpelling update -> update.expected();
         };
         if (write instanceof Write.Update update
                 && old == null
@@ -115,7 +116,7 @@ final class Model {
             case Write.Index index -> index.external();
             case Write.Create create -> create.external();
             case Write.Delete delete -> delete.external();
-            case Write.Update _ -> Optional.empty();
+            case Write.Update _, Write.UpdateBySpelling _ -> Optional.empty();
         };
         if (external.isPresent() && version(id).isPresent()) {
             long least = version(id).orElseThrow().number() + (external.get().orEqual() ? 0 : 1);
@@ -128,6 +129,7 @@ final class Model {
             case Write.Create create -> parse(create.source());
             case Write.Update update ->
                 old == null ? parse(update.upsert().orElseThrow()) : merge(old.deepCopy(), parse(update.doc()));
+            case Write.UpdateBySpelling _ -> throw new IllegalArgumentException("the model replays no old log");
             case Write.Delete _ -> null;
         };
         if (source == null && old == null && external.isEmpty() && mapping.keepDeletesMillis() == 0) {
@@ -213,7 +215,7 @@ final class Model {
             case TEXT -> node.textValue();
             case DOUBLE -> node.doubleValue();
             case BOOLEAN -> node.booleanValue();
-            case TIMESTAMP -> 1000 * node.longValue();
+            case TIMESTAMP, TIMESTAMPTZ -> 1000 * node.longValue();
             default -> node.longValue();
         };
     }

@@ -2,7 +2,10 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
+import io.cutline.shard.part.Change;
+import io.cutline.shard.part.LiveShard;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.Expr;
 import io.cutline.shard.ScanSpec;
@@ -47,6 +50,32 @@ class RetypedFieldTest {
             assertThat(values(one, new Mapping.Field("key", FieldType.LONG))).containsExactly(null, null);
             assertThat(values(one, new Mapping.Field("n", FieldType.LONG))).containsExactly(100L, 200L);
         }
+    }
+
+    @Test
+    void soIsOneThatIsAskedForWithOtherOptionsOrAnotherRange() throws IOException {
+        Mapping.Field shortKey = new Mapping.Field("key", FieldType.KEYWORD, Map.of(FieldOption.IGNORE_ABOVE, "2"));
+        Mapping.Field unsigned = new Mapping.Field("n", FieldType.UNSIGNED_LONG);
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.put(-1, 1);
+            one.settle(1);
+            Change before = ((LiveShard) one.shard).lastChange();
+            one.put(-200, -199);
+
+            assertThat(values(one, shortKey)).containsExactly(null, "k0", null);
+            assertThat(values(one, unsigned)).containsExactly(null, 0L, null);
+            assertThat(before.next().value(shortKey.column(), 0)).isNull();
+            assertThat(before.next().value(unsigned.column(), 0)).isNull();
+        }
+    }
+
+    /** The digests are those that format 4 has for these two fields. */
+    @Test
+    void aFieldWithoutOptionsKeepsItsStoredDigest() {
+        MappingHistory history = MappingHistory.decode(new MappingHistory.Encoded("tBZ9SvtG4oebAV0Yr1MBRE8CawD9slvSTJVsSIWBU3M=", "3\n5"));
+
+        assertThat(history.firstSeqNo(new Mapping.Field("key", FieldType.KEYWORD).column())).hasValue(3);
+        assertThat(history.firstSeqNo(new Mapping.Field("at", FieldType.DATE).column())).hasValue(5);
     }
 
     @Test

@@ -42,7 +42,7 @@ class SharedPoolTest {
         int rows = 100_000;
         ChildPool columns = pool.child(MemoryUse.COLUMNS);
         try (OneShard one = new OneShard(folder, limits)) {
-            one.put(0, rows);
+            one.putScattered(0, rows);
             one.shard.commit();
             List<List<Object>> before = one.rows(NUMBERS, rows - 1);
             assertThat(columns.usedBytes()).isGreaterThan(2 * columns.guaranteedBytes());

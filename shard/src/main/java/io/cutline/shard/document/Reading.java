@@ -1,0 +1,267 @@
+package io.cutline.shard.document;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.SqlArray;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.lucene.util.IORunnable;
+
+/**
+ * One pass over one source. What it makes of a field does not depend on which other fields are mapped.
+ *
+ * <p>In an array of objects, a field that is an array gathers its values from all of them, and gets NULL from one that has none.
+ * So the values of one object stand at the same place in each of its fields.
+ */
+final class Reading {
+    /** Of one array, nulls and all. An element takes some tens of times the two bytes that it can be written in. */
+    private static final int MAX_ELEMENTS = 100_000;
+
+    enum Purpose {
+        /** A value that does not fit is refused. For the others it is null. */
+        ACCEPT,
+        STORE_AGAIN,
+        /** Only this keeps the elements of arrays, since a row does not store them. */
+        QUERY
+    }
+
+    /** What has been found for a field that is an array. */
+    private static final class Elements {
+        final int position;
+        /** The outermost array of the source that it is read from, or its lone value. */
+        final long origin;
+
+        final List<Object> kept = new ArrayList<>();
+        int count;
+        long lastAdded;
+
+        Elements(int position, long origin) {
+            this.position = position;
+            this.origin = origin;
+        }
+    }
+
+    private final JsonParser json;
+    private final MappedPaths paths;
+    private final Purpose purpose;
+    private final Object[] values;
+    private final Map<Integer, CutlineException> misfits = new TreeMap<>();
+    private final Map<Integer, Elements> arrays = new HashMap<>();
+
+    /** By the path of each array of objects that has been met. */
+    private final Map<String, List<Elements>> gathering = new HashMap<>();
+
+    private final Set<String> spoiledObjects = new HashSet<>();
+
+    /** Rises with each value of a field, each array of objects and each of its elements, and so names them. */
+    private long place;
+
+    /** The place of the outermost array of objects that is open, or 0. */
+    private long outermost;
+
+    private boolean metUnmapped;
+
+    private Reading(JsonParser json, MappedPaths paths, Purpose purpose) {
+        this.json = json;
+        this.paths = paths;
+        this.purpose = purpose;
+        values = new Object[paths.size()];
+    }
+
+    /** Reads the object that the parser is at. */
+    static Reading of(JsonParser json, MappedPaths paths, Purpose purpose) throws IOException {
+        Reading reading = new Reading(json, paths, purpose);
+        reading.readMembers("");
+        reading.arrays.forEach((position, elements) ->
+                reading.values[position] = SqlArray.of(paths.field(position).sqlType(), elements.kept));
+        reading.misfits.keySet().forEach(position -> reading.values[position] = null);
+        return reading;
+    }
+
+    /** By position, as are the {@link #misfits}. */
+    Object[] values() {
+        return values;
+    }
+
+    Map<Integer, CutlineException> misfits() {
+        return misfits;
+    }
+
+    boolean metUnmapped() {
+        return metUnmapped;
+    }
+
+    private void readMembers(String object) throws IOException {
+        while (json.nextToken() != JsonToken.END_OBJECT) {
+            String key = Json.text(json);
+            String path = object + key + '.';
+            json.nextToken();
+            Map.Entry<String, int[]> value = paths.valueAlong(path);
+            if (value != null && path.length() == value.getKey().length()) {
+                readField(value.getValue());
+            } else if (value != null) {
+                for (int position : value.getValue()) {
+                    misfit(position, paths.field(position).refusal("found an object"));
+                }
+                skip();
+            } else if (paths.hasAnyWithin(path)) {
+                readObject(path, key);
+            } else {
+                metUnmapped = true;
+                skip();
+            }
+        }
+    }
+
+    private void readObject(String path, String key) throws IOException {
+        switch (json.currentToken()) {
+            case START_OBJECT -> readMembers(path);
+            case START_ARRAY -> readObjects(path, key);
+            case VALUE_NULL -> {}
+            default -> {
+                if (spoiledObjects.add(path)) {
+                    CutlineException refusal = notAnObject(key);
+                    paths.within(path).forEach(position -> misfit(position, refusal));
+                }
+            }
+        }
+    }
+
+    private void readObjects(String path, String key) throws IOException {
+        long around = outermost;
+        outermost = around == 0 ? ++place : around;
+        List<Elements> fields = gathering.computeIfAbsent(path, _ -> startGathering(path, key));
+        readEach(() -> {
+            long object = ++place;
+            readObject(path, key);
+            for (Elements field : fields) {
+                if (field.lastAdded < object) {
+                    add(field, null);
+                }
+            }
+            fields.removeIf(field -> field.count > MAX_ELEMENTS);
+        });
+        outermost = around;
+    }
+
+    /** A single-valued field that coerces minds the array only if that holds a value for it. */
+    private List<Elements> startGathering(String path, String key) {
+        List<Elements> fields = new ArrayList<>();
+        paths.within(path).forEach(position -> {
+            if (paths.field(position).isArray()) {
+                fields.add(elementsOf(position));
+            } else if (!paths.field(position).coerces()) {
+                misfit(position, notAnObject(key));
+            }
+        });
+        return fields;
+    }
+
+    private static CutlineException notAnObject(String key) {
+        return ErrorCode.BAD_DOCUMENT.error("[", key, "] holds mapped fields, so it must be one object");
+    }
+
+    /** Reads the elements of the current array, and of the arrays in it. */
+    private void readEach(IORunnable element) throws IOException {
+        for (int depth = 1; depth > 0; ) {
+            switch (json.nextToken()) {
+                case START_ARRAY -> depth++;
+                case END_ARRAY -> depth--;
+                default -> element.run();
+            }
+        }
+    }
+
+    /** A single-valued field that coerces takes an array with at most one value. */
+    private void readField(int[] positions) throws IOException {
+        place++;
+        if (!json.hasToken(JsonToken.START_ARRAY)) {
+            readValue(positions, false);
+            return;
+        }
+        for (int position : positions) {
+            FieldValues field = paths.field(position);
+            if (field.isArray()) {
+                elementsOf(position);
+            } else if (!field.coerces()) {
+                misfit(position, field.foundArray());
+            }
+        }
+        readEach(() -> readValue(positions, true));
+    }
+
+    private void readValue(int[] positions, boolean inArray) throws IOException {
+        for (int position : positions) {
+            if (misfits.isEmpty() || !misfits.containsKey(position)) {
+                try {
+                    take(position, paths.field(position).read(json), inArray);
+                } catch (CutlineException refusal) {
+                    misfit(position, refusal);
+                }
+            }
+        }
+        if (json.hasToken(JsonToken.START_OBJECT)) {
+            skip();
+        }
+    }
+
+    private void take(int position, Object value, boolean inArray) {
+        FieldValues field = paths.field(position);
+        if (field.isArray()) {
+            if (value != null || inArray) {
+                add(elementsOf(position), value);
+            }
+        } else if (value != null) {
+            if (outermost != 0 || (inArray && values[position] != null)) {
+                throw field.foundArray();
+            }
+            if (values[position] != null) {
+                throw field.givenTwice();
+            }
+            values[position] = value;
+        }
+    }
+
+    private void add(Elements elements, Object value) {
+        elements.lastAdded = place;
+        elements.count++;
+        boolean fits = elements.count <= MAX_ELEMENTS && elements.origin == origin();
+        if (fits && purpose == Purpose.QUERY) {
+            elements.kept.add(value);
+        } else if (!fits && !misfits.containsKey(elements.position)) {
+            FieldValues field = paths.field(elements.position);
+            misfit(
+                    elements.position,
+                    elements.count > MAX_ELEMENTS
+                            ? field.refusal("an array may have " + MAX_ELEMENTS + " elements")
+                            : field.givenTwice());
+        }
+    }
+
+    private Elements elementsOf(int position) {
+        return arrays.computeIfAbsent(position, _ -> new Elements(position, origin()));
+    }
+
+    private long origin() {
+        return outermost == 0 ? place : outermost;
+    }
+
+    private void misfit(int position, CutlineException refusal) {
+        if (purpose == Purpose.ACCEPT) {
+            throw refusal;
+        }
+        misfits.putIfAbsent(position, refusal);
+    }
+
+    private void skip() throws IOException {
+        Json.skip(json, purpose == Purpose.ACCEPT);
+    }
+}
