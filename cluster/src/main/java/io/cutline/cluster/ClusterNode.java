@@ -15,7 +15,6 @@ import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
 import io.cutline.cluster.net.NettyTransport;
-import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
 import io.cutline.cluster.recovery.LossNotices;
@@ -97,7 +96,7 @@ public final class ClusterNode implements AutoCloseable {
         health.disk().watch(own(new ThreadScheduler("disk")), folder::probe);
         detours = new Detours(health.transport(), pings, health, () -> catalog().state());
         PairDetours betweenReplicas = new PairDetours(health, detours);
-        RaftHost raft =
+        RatisHost raft =
                 own(new RatisHost(betweenReplicas, own(new ThreadScheduler("raft")), health, RaftSettings.DEFAULT));
         Scheduler scheduler = own(new ThreadScheduler("metadata", BootClock::nanoTime));
         discovery = own(new Discovery(self, config.seeds(), config.seedsKeptUp(), transport, folder));
@@ -150,6 +149,12 @@ public final class ClusterNode implements AutoCloseable {
                 .register(meters);
         FunctionCounter.builder("cutline.cut.refusals", data, service -> (double) service.refusals())
                 .register(meters);
+        FunctionCounter.builder("cutline.leads.lost", raft, host -> (double) host.leadsLost())
+                .register(meters);
+        Gauge.builder("cutline.dictionaries", shardStore::dictionaryBytes)
+                .baseUnit("bytes")
+                .register(meters);
+        transport.countCallsIn(meters);
         MemoryMeters.register(memory, meters);
         discovery.start(catalog::leader);
         catalog.start(replicaManager::hasClosed, replicaManager::isAdmitted, health::watch);
@@ -178,6 +183,11 @@ public final class ClusterNode implements AutoCloseable {
     /** Completes when the node is in the metadata. Until then the catalog may be empty. */
     public CompletableFuture<Void> joined() {
         return catalog.joined().copy();
+    }
+
+    /** Whether it has joined, and has heard from the metadata's leader in the last few seconds. */
+    public boolean isInTouch() {
+        return catalog.joined().isDone() && catalog.holdsLease();
     }
 
     /** Completes, with a message for the operator, if the node must exit: its folder is another cluster's, say. */

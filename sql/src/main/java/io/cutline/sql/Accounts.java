@@ -1,5 +1,6 @@
 package io.cutline.sql;
 
+import io.cutline.core.access.Caller;
 import io.cutline.cluster.state.AccessChange;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -15,7 +16,7 @@ public interface Accounts {
         }
 
         @Override
-        public void change(List<AccessChange> changes) {
+        public void change(Caller caller, List<AccessChange> changes) {
             throw refusal();
         }
 
@@ -28,5 +29,5 @@ public interface Accounts {
     String hash(String password);
 
     /** Makes all the changes or none, and waits until they hold. */
-    void change(List<AccessChange> changes);
+    void change(Caller caller, List<AccessChange> changes);
 }

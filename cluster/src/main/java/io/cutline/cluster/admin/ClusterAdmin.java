@@ -9,7 +9,9 @@ import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.recovery.LossNotices;
 import io.cutline.cluster.recovery.ReplicaCalls;
+import io.cutline.cluster.state.AccessChange;
 import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.AliasChange;
 import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
@@ -20,7 +22,6 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.BootClock;
 import java.security.SecureRandom;
@@ -43,6 +44,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,16 +91,23 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping) {
+    public CompletableFuture<Void> createIndex(
+            String name, IndexSettings settings, Mapping mapping, List<AliasChange> aliases) {
         return run(() -> {
             IndexRules.checkName(name);
             ClusterState state = awaitFounders();
             List<GroupInfo> groups = InitialPlacement.groups(state, settings, new SecureRandom());
             IndexInfo index = new IndexInfo(name, UUID.randomUUID(), 0, false, settings, mapping, groups);
+            for (AliasChange alias : aliases) {
+                index = alias.applyTo(index);
+            }
             if (state.index(name).isEmpty()) {
                 IndexRules.checkRoomForGroups(state, index);
             }
-            change(new Command.CreateIndex(index));
+            long version = change(new Command.CreateIndex(index));
+            if (!aliases.isEmpty()) {
+                metadata.spreadToLeased(version).get();
+            }
             awaitOpen(name);
         });
     }
@@ -131,56 +140,71 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> putUser(
-            String name, Optional<String> verifier, Optional<Rights> rights, Optional<Author> by) {
-        return run(() -> change(new Command.PutUser(name, verifier, rights, by)));
+    public CompletableFuture<Void> changeAccess(List<AccessChange> changes, Optional<Author> by) {
+        return run(() -> change(new Command.ChangeAccess(changes, by)));
     }
 
     @Override
-    public CompletableFuture<Void> deleteUser(String name, Optional<Author> by) {
-        return run(() -> change(new Command.DeleteUser(name, by)));
+    public CompletableFuture<Void> changeAliases(List<AliasChange> changes) {
+        return run(() -> metadata.spreadToLeased(change(new Command.ChangeAliases(changes)))
+                .get());
     }
 
     @Override
-    public CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields) {
-        return run(() -> {
-            Command command = new Command.PutMapping(index, fields);
-            boolean rescued = metadata.syncPatiently().get().metadata().rescue().number() > 0;
-            awaitOpen(index);
-            IndexInfo wanted = command.applyTo(metadata.state()).requireIndex(index);
-            // Even with no rescue, old disks can have made the metadata forget a field.
-            refuseClashes(wanted, fields);
-            if (rescued) {
-                settleTypes(wanted, fields);
-            }
-            // A node that lacked the field would leave it out of *, and could take its name for an outer query's
-            // column.
-            CompletableFuture<Void> known = metadata.spreadToLeased(change(command));
-            documents.pushMapping(awaitOpen(index)).get();
-            known.get();
-        });
+    public CompletableFuture<Void> putMapping(String index, Mapping added) {
+        return run(() ->
+                changeMapping(index, added.fields(), held -> new Command.PutMapping(index, added, held.revision())));
+    }
+
+    @Override
+    public CompletableFuture<IndexInfo> offerFields(String index, List<Mapping.Field> fields) {
+        return supply(
+                () -> changeMapping(index, List.of(), held -> new Command.OfferFields(index, held.inPlaceOf(fields))));
+    }
+
+    @Override
+    public CompletableFuture<Void> keepDeletes(String index, long millis) {
+        return run(
+                () -> changeMapping(index, List.of(), held -> new Command.KeepDeletes(index, millis, held.revision())));
     }
 
     /**
-     * Shards keep the fields that a loss of metadata has made it forget, and their values can be read as no other type. So the
-     * groups take new fields first. They are asked again afterwards, as a node that is cut off may still send a forgotten one.
+     * Shards keep the fields that a loss of metadata has made it forget, and their values can be read as no other type. So after a rescue
+     * the groups take new fields first. They are asked again afterwards, as a node that is cut off may still send a forgotten one.
+     *
+     * @param declared must agree with the groups even if the metadata has them already
      */
-    private void settleTypes(IndexInfo wanted, List<Mapping.Field> fields)
+    private IndexInfo changeMapping(String index, List<Mapping.Field> declared, Function<HeldMappings, Command> given)
             throws InterruptedException, ExecutionException {
-        documents.pushMapping(wanted).get();
-        refuseClashes(wanted, fields);
+        boolean rescued = metadata.syncPatiently().get().metadata().rescue().number() > 0;
+        HeldMappings held = heldMappings(awaitOpen(index));
+        Command command = given.apply(held);
+        ClusterState state = metadata.state();
+        IndexInfo wanted = command.applyTo(state).requireIndex(index);
+        List<Mapping.Field> fields = Stream.concat(
+                        declared.stream(),
+                        wanted.mapping().fields().stream()
+                                .skip(state.requireIndex(index)
+                                        .mapping()
+                                        .fields()
+                                        .size()))
+                .toList();
+        // Even with no rescue, old disks can have made the metadata forget a field.
+        held.refuseClashes(fields);
+        if (rescued) {
+            documents.pushMapping(wanted).get();
+            heldMappings(wanted).refuseClashes(fields);
+        }
+        // A node that lacked the field would leave it out of *, and could take its name for an outer query's column.
+        CompletableFuture<Void> known = metadata.spreadToLeased(change(command));
+        IndexInfo changed = awaitOpen(index);
+        documents.pushMapping(changed).get();
+        known.get();
+        return changed;
     }
 
-    private void refuseClashes(IndexInfo index, List<Mapping.Field> fields)
-            throws InterruptedException, ExecutionException {
-        for (Mapping held : new HashSet<>(documents.groupMappings(index).get())) {
-            try {
-                held.with(fields);
-            } catch (CutlineException clash) {
-                throw clash.code()
-                        .error(clash.getMessage(), ": the shards still have it from before the loss of metadata");
-            }
-        }
+    private HeldMappings heldMappings(IndexInfo index) throws InterruptedException, ExecutionException {
+        return new HeldMappings(new HashSet<>(documents.groupMappings(index).get()));
     }
 
     @Override

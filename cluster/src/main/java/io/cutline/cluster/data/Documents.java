@@ -27,7 +27,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -132,17 +131,34 @@ public final class Documents {
                 "writes to [", index, "] arrive faster than they can be saved; nothing was applied, try again shortly");
     }
 
-    /** The open index of this name. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */
+    /** The open index of this name or alias. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */
     public CompletableFuture<IndexInfo> resolve(String name) {
-        Optional<IndexInfo> known = context.catalog().state().index(name).filter(IndexInfo::open);
-        if (known.isPresent()) {
-            return CompletableFuture.completedFuture(known.get());
-        }
-        return context.catalog()
-                .sync()
-                .thenApply(state -> Optional.of(state.requireIndex(name))
+        return resolve(name, false);
+    }
+
+    /** As {@link #resolve}, where an alias of several indices stands for the one that takes its writes. */
+    public CompletableFuture<IndexInfo> resolveForWrites(String name) {
+        return resolve(name, true);
+    }
+
+    private CompletableFuture<IndexInfo> resolve(String name, boolean forWrites) {
+        Catalog catalog = context.catalog();
+        ClusterState known = catalog.state();
+        // Nothing fences the index that an alias used to name, so a node that is out of touch must not go by one.
+        boolean isAlias = known.index(name).isEmpty() && !known.named(name).isEmpty();
+        return (isAlias ? catalog.leased() : CompletableFuture.completedFuture(known))
+                .thenCompose(state -> state.resolve(name, forWrites)
                         .filter(IndexInfo::open)
-                        .orElseThrow(() -> IndexInfo.notOpen(name)));
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> catalog.sync().thenApply(newest -> requireOpen(newest, name, forWrites))));
+    }
+
+    private static IndexInfo requireOpen(ClusterState state, String name, boolean forWrites) {
+        IndexInfo index = state.resolve(name, forWrites).orElseGet(() -> state.requireIndex(name));
+        if (!index.open()) {
+            throw IndexInfo.notOpen(index.name());
+        }
+        return index;
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.state.AccessChange;
+import io.cutline.cluster.state.AliasChange;
 import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
@@ -7,7 +9,6 @@ import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
@@ -37,7 +38,8 @@ public sealed interface Command {
                     group,
                     state.users(),
                     state.deletions(),
-                    state.deleted());
+                    state.deleted(),
+                    state.roles());
         }
     }
 
@@ -91,7 +93,8 @@ public sealed interface Command {
             IndexRules.checkName(index.name());
             IndexRules.checkFields(index.mapping());
             IndexRules.checkRoom(next, index);
-            return next;
+            Aliases.check(next, index);
+            return Aliases.noteChanged(next, index.aliases().keySet());
         }
     }
 
@@ -102,18 +105,31 @@ public sealed interface Command {
         public ClusterState applyTo(ClusterState state) {
             return state.deletions().containsKey(index)
                     ? state
-                    : state.withoutIndex(index).withDeletion(index, Deletion.of(state.requireIndex(index)));
+                    : Aliases.noteChanged(
+                            state.withoutIndex(index).withDeletion(index, Deletion.of(state.requireIndex(index))),
+                            state.requireIndex(index).aliases().keySet());
         }
     }
 
+    /** @param groupsRevision the highest {@link Mapping#revision} that the index's groups hold */
     @Tag(6)
-    record PutMapping(String index, List<Mapping.Field> fields) implements Command {
+    record PutMapping(
+            String index,
+            List<Mapping.Field> fields,
+            @Added(tag = 1) Map<String, Mapping.Dynamic> dynamic,
+            @Added(tag = 2) String meta,
+            @Added(tag = 0) int groupsRevision)
+            implements Command {
+        public PutMapping(String index, Mapping added, int groupsRevision) {
+            this(index, added.fields(), added.dynamic(), added.meta(), groupsRevision);
+        }
+
         @Override
         public ClusterState applyTo(ClusterState state) {
             IndexInfo old = state.requireIndex(index);
             // Merging takes quadratic time, so a request that is too large by itself is refused first.
             IndexRules.checkFields(new Mapping(fields));
-            Mapping mapping = old.mapping().with(fields);
+            Mapping mapping = revisedPast(groupsRevision, old.mapping()).with(new Mapping(fields, dynamic, meta, 0, 0));
             IndexRules.checkFields(mapping);
             return state.withIndex(old.withMapping(mapping));
         }
@@ -153,7 +169,7 @@ public sealed interface Command {
         }
     }
 
-    /** Makes a user, or changes what is given of one. All but one's own password needs an admin. */
+    /** A {@link ChangeAccess} of one user, as logs of format 4 hold it. */
     @Tag(9)
     record PutUser(
             String name,
@@ -162,29 +178,18 @@ public sealed interface Command {
             @Added(tag = 0) Optional<Author> by) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
-            by.map(author -> author.in(state))
-                    .filter(caller -> rights.isPresent() || !caller.name().equals(name))
-                    .ifPresent(caller -> caller.require(Right.ADMIN, Rights.EVERY_INDEX));
-            Map<String, User> users = new TreeMap<>(state.users());
-            User old = users.get(name);
-            if (old == null && (verifier.isEmpty() || rights.isEmpty())) {
-                throw ErrorCode.BAD_REQUEST.error("user [", name, "] is new, and so needs a password and rights");
-            }
-            users.put(name, new User(verifier.orElseGet(() -> old.verifier()), rights.orElseGet(() -> old.rights())));
-            return state.withUsers(users);
+            var change =
+                    new AccessChange.PutUser(name, AccessChange.Expect.ANYTHING, verifier, rights, Optional.empty());
+            return new ChangeAccess(List.of(change), by).applyTo(state);
         }
     }
 
+    /** Likewise. */
     @Tag(10)
     record DeleteUser(String name, @Added(tag = 0) Optional<Author> by) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
-            by.ifPresent(author -> author.in(state).require(Right.ADMIN, Rights.EVERY_INDEX));
-            Map<String, User> users = new TreeMap<>(state.users());
-            if (users.remove(name) == null) {
-                throw ErrorCode.BAD_REQUEST.error("no such user [", name, "]");
-            }
-            return state.withUsers(users);
+            return new ChangeAccess(List.of(new AccessChange.DeleteUser(name)), by).applyTo(state);
         }
     }
 
@@ -228,6 +233,71 @@ public sealed interface Command {
             }
             return next;
         }
+    }
+
+    /** Adds the fields that a writer has found, but for those whose name another has taken first, or that there is no room for. */
+    @Tag(20)
+    record OfferFields(String index, List<Mapping.Field> fields) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            IndexInfo old = state.requireIndex(index);
+            Mapping mapping = old.mapping();
+            for (Mapping.Field field : fields) {
+                if (!field.has(FieldOption.SUB_FIELD)
+                        && mapping.dynamicAt(field.name()) == Mapping.Dynamic.TRUE
+                        && mapping.isFree(field)) {
+                    List<Mapping.Field> withSubFields = fields.stream()
+                            .filter(each -> each.path().equals(field.name()))
+                            .toList();
+                    boolean fits = mapping.fields().size() + withSubFields.size() <= Mapping.MAX_FIELDS;
+                    mapping = fits ? mapping.with(withSubFields) : mapping;
+                }
+            }
+            return state.withIndex(old.withMapping(mapping));
+        }
+    }
+
+    /** @param groupsRevision as for {@link PutMapping} */
+    @Tag(21)
+    record KeepDeletes(String index, long millis, int groupsRevision) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            IndexInfo old = state.requireIndex(index);
+            return state.withIndex(
+                    old.withMapping(revisedPast(groupsRevision, old.mapping()).keepingDeletes(millis)));
+        }
+    }
+
+    /** Makes all the changes or none. */
+    @Tag(22)
+    record ChangeAliases(List<AliasChange> changes) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return Aliases.change(state, changes);
+        }
+    }
+
+    /** Makes all the changes or none. All but one's own password needs an admin. */
+    @Tag(30)
+    record ChangeAccess(List<AccessChange> changes, Optional<Author> by) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            by.map(author -> author.in(state))
+                    .filter(caller -> !changes.stream().allMatch(change -> change.setsOnlyPasswordOf(caller.name())))
+                    .ifPresent(caller -> caller.require(Right.ADMIN, Rights.EVERY_INDEX));
+            ClusterState next = state;
+            for (AccessChange change : changes) {
+                next = change.applyTo(next);
+            }
+            return next;
+        }
+    }
+
+    /** Groups keep the higher revision, and a loss of metadata can have left them with one that it has forgotten. */
+    private static Mapping revisedPast(int groupsRevision, Mapping own) {
+        return groupsRevision <= own.revision()
+                ? own
+                : new Mapping(own.fields(), own.dynamic(), own.meta(), own.keepDeletesMillis(), groupsRevision + 1);
     }
 
     private static Optional<String> nameOfDeleted(ClusterState state, UUID index) {

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 
 /** What an index may be called, and how large it may be. */
 public final class IndexRules {
-    /** For the index as a whole, however many requests added them. */
-    public static final int MAX_FIELDS = 1000;
+    /** Each stores its field's value once more. */
+    private static final int MAX_SUB_FIELDS = 4;
 
     private static final int MAX_NAME_BYTES = 255;
     /** Each shard costs heap, file handles and memory maps, even when empty. */
@@ -50,13 +50,20 @@ public final class IndexRules {
         }
     }
 
-    static void checkFields(Mapping mapping) {
-        if (mapping.fields().size() > MAX_FIELDS) {
+    public static void checkFields(Mapping mapping) {
+        Map<String, Integer> subFields = new HashMap<>();
+        for (Mapping.Field field : mapping.fields()) {
+            if (field.has(FieldOption.SUB_FIELD) && subFields.merge(field.path(), 1, Integer::sum) > MAX_SUB_FIELDS) {
+                throw ErrorCode.BAD_REQUEST.error(
+                        "field [", field.path(), "] may have ", MAX_SUB_FIELDS, " sub-fields");
+            }
+        }
+        if (Math.max(mapping.fields().size(), mapping.dynamic().size()) > Mapping.MAX_FIELDS) {
             throw ErrorCode.BAD_REQUEST.error(
                     "an index may have ",
-                    MAX_FIELDS,
+                    Mapping.MAX_FIELDS,
                     " fields, not ",
-                    mapping.fields().size());
+                    Math.max(mapping.fields().size(), mapping.dynamic().size()));
         }
     }
 

@@ -2,11 +2,13 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.Role;
 import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,7 +43,10 @@ public final class Logins {
     private static final int GROUPS_AT_ONCE = 8;
 
     /** As of a version of the metadata, which is 0 on a node that has heard none since it started. */
-    record Known(long version, Map<String, User> users) {}
+    public record Known(
+            long version,
+            Map<String, User> users,
+            @Added(tag = 1) Map<String, Role> roles) {}
 
     /** Takes the caller's version, and leaves the users out unless they are newer. */
     static final Rpc<Long, Known> ASK = Rpc.of("meta.users", Rpc.Lane.CONTROL, Long.class, Known.class);
@@ -51,7 +56,7 @@ public final class Logins {
     private final Supplier<ClusterState> state;
     private final BooleanSupplier leased;
     private final Lease word;
-    private volatile Known told = new Known(0, Map.of());
+    private volatile Known told = new Known(0, Map.of(), Map.of());
 
     /** The rest is for the scheduler's thread. */
     private CompletableFuture<Void> lastWaiter = CompletableFuture.completedFuture(null);
@@ -69,7 +74,7 @@ public final class Logins {
         transport.serve(ASK, (_, version) -> {
             Known known = known();
             return CompletableFuture.completedFuture(
-                    known.version() > version ? known : new Known(known.version(), Map.of()));
+                    known.version() > version ? known : new Known(known.version(), Map.of(), Map.of()));
         });
     }
 
@@ -78,10 +83,11 @@ public final class Logins {
         return known().users();
     }
 
-    private Known known() {
+    /** The same, with the roles of that version. */
+    public Known known() {
         ClusterState own = state.get();
         Known heard = told;
-        return heard.version() > own.version() ? heard : new Known(own.version(), own.users());
+        return heard.version() > own.version() ? heard : new Known(own.version(), own.users(), own.roles());
     }
 
     /**

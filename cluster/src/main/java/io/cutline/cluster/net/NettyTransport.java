@@ -4,6 +4,8 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -38,6 +40,8 @@ import java.util.stream.Stream;
 
 /** The transport of a real node. It listens from the moment that it is made. */
 public final class NettyTransport implements Transport, AutoCloseable {
+    public static final int WIRE_VERSION = Frame.WIRE_VERSION;
+
     /** {@code node} is absent for a seed, whose name is not known yet. */
     private record Route(Optional<String> node, String address, Rpc.Lane lane) {}
 
@@ -45,6 +49,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Optional<PeerTls> tls;
     private final HostNames hosts;
     private final Services services = new Services();
+    private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
     private final Map<Rpc.Lane, EventLoopGroup> threads = new EnumMap<>(Rpc.Lane.class);
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final Map<Route, Outbound> connections = new ConcurrentHashMap<>();
@@ -130,7 +135,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     @Override
     public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
-        services.add(new Services.Service<>(rpc, handler));
+        services.add(new Services.Service<>(rpc, handler, meters.counter("cutline.calls", "call", rpc.name())));
+    }
+
+    /** Counts there, by name, the calls that it answers from now on. */
+    public void countCallsIn(MeterRegistry registry) {
+        meters.add(registry);
     }
 
     @Override

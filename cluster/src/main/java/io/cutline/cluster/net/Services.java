@@ -5,6 +5,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -21,9 +22,10 @@ final class Services {
     private static final Logger LOG = LoggerFactory.getLogger(Services.class);
     private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
 
-    record Service<Q, R>(Rpc<Q, R> rpc, Transport.Handler<Q, R> handler) {
+    record Service<Q, R>(Rpc<Q, R> rpc, Transport.Handler<Q, R> handler, Counter calls) {
         /** Never throws: a failure comes back in the future. */
         CompletableFuture<R> start(String from, Supplier<Q> request) {
+            calls.increment();
             try {
                 return handler.handle(from, request.get());
             } catch (RuntimeException | AssertionError | StackOverflowError e) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,6 +33,7 @@ public final class RatisHost implements RaftHost {
     private final Throttle throttle = new Throttle(NodeSetting.RECOVERY_RATE.value());
     private final Shares logCaches;
     private final Map<UUID, RatisReplica> replicas = new ConcurrentHashMap<>();
+    private final LongAdder leadsLost = new LongAdder();
 
     public RatisHost(Transport direct, Scheduler scheduler, PeerHealth health, RaftSettings settings) {
         this.health = health;
@@ -127,6 +129,15 @@ public final class RatisHost implements RaftHost {
 
     TermChecks termChecks() {
         return termChecks;
+    }
+
+    /** How often a running replica here has ceased to lead without having handed over. Each time cost its group an election. */
+    public long leadsLost() {
+        return leadsLost.sum();
+    }
+
+    void noteLostLead() {
+        leadsLost.increment();
     }
 
     Throttle throttle() {

@@ -52,6 +52,11 @@ final class RatisReplica implements RaftReplica, LogView {
     private volatile long recoveryElectionNanos = Long.MIN_VALUE;
     private long upkeeps;
 
+    /** The term in which the last upkeep found it leading, or else 0. */
+    private long ledTerm;
+
+    private volatile long handOverTerm;
+
     /** A change to the files, made between two runs. */
     private interface Edit {
         void make() throws IOException;
@@ -208,7 +213,16 @@ final class RatisReplica implements RaftReplica, LogView {
 
     @Override
     public CompletableFuture<Void> transferLeadership(String node) {
-        return errand(() -> membership.handOver(node));
+        return errand(() -> {
+            handOverTerm = term();
+            try {
+                membership.handOver(node);
+            } finally {
+                if (run.leads(handOverTerm)) {
+                    handOverTerm = 0;
+                }
+            }
+        });
     }
 
     /** Never blocks. */
@@ -353,6 +367,7 @@ final class RatisReplica implements RaftReplica, LogView {
         }
         leaderWatch.check(run);
         takeover.check();
+        countLostLead();
         wiring.gate().recordTrust();
         run.feed(learners);
         run.cache().trim();
@@ -370,6 +385,16 @@ final class RatisReplica implements RaftReplica, LogView {
                 && causes.stream()
                         .noneMatch(cause ->
                                 cause instanceof CorruptReplicaException || cause instanceof LostEntriesException);
+    }
+
+    private void countLostLead() {
+        long term = run.term();
+        long leadsIn = run.leads(term) ? term : 0;
+        if (ledTerm != 0 && ledTerm != leadsIn && ledTerm != handOverTerm) {
+            LOG.info("Lost the lead of group {}, which it had in term {}", wiring.group(), ledTerm);
+            host.noteLostLead();
+        }
+        ledTerm = leadsIn;
     }
 
     private void fail(Throwable failure) {

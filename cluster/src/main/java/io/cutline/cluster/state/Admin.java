@@ -13,7 +13,12 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Admin {
     /** Completes when the index takes writes. Fails with BAD_INDEX_NAME, INDEX_EXISTS or BAD_REQUEST. */
-    CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping);
+    CompletableFuture<Void> createIndex(
+            String name, IndexSettings settings, Mapping mapping, List<AliasChange> aliases);
+
+    default CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping) {
+        return createIndex(name, settings, mapping, List.of());
+    }
 
     /**
      * Completes when no node can take a write to the index or answer from it. If that takes too long it fails with
@@ -22,7 +27,20 @@ public interface Admin {
     CompletableFuture<Void> deleteIndex(String name);
 
     /** Adds the fields that the index lacks. Every write sent afterwards is checked against them. */
-    CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields);
+    CompletableFuture<Void> putMapping(String index, Mapping added);
+
+    default CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields) {
+        return putMapping(index, new Mapping(fields));
+    }
+
+    /** Maps new fields of a dynamic index, unless others have taken their names, and gives the index as it then is. */
+    CompletableFuture<IndexInfo> offerFields(String index, List<Mapping.Field> fields);
+
+    /** Sets {@code gc_deletes}, where 0 unsets it. It holds for every write sent afterwards. */
+    CompletableFuture<Void> keepDeletes(String index, long millis);
+
+    /** Makes all the changes at once, or none. Completes when no node can go by the aliases as they were. */
+    CompletableFuture<Void> changeAliases(List<AliasChange> changes);
 
     /**
      * Changes {@code number_of_replicas}. The replicas come and go afterwards, learners before voters. Lowering it below two
@@ -30,11 +48,17 @@ public interface Admin {
      */
     CompletableFuture<Void> setReplicas(String index, int replicas, boolean forced);
 
-    /** Makes a user, who needs both, or changes what is given. */
-    CompletableFuture<Void> putUser(
-            String name, Optional<String> verifier, Optional<Rights> rights, Optional<Author> by);
+    /** Makes all the changes at once, or none. */
+    CompletableFuture<Void> changeAccess(List<AccessChange> changes, Optional<Author> by);
 
-    CompletableFuture<Void> deleteUser(String name, Optional<Author> by);
+    /** Makes a user, who needs both, or changes what is given. */
+    default CompletableFuture<Void> putUser(
+            String name, Optional<String> verifier, Optional<Rights> rights, Optional<Author> by) {
+        return changeAccess(
+                List.of(new AccessChange.PutUser(
+                        name, AccessChange.Expect.ANYTHING, verifier, rights, Optional.empty())),
+                by);
+    }
 
     /** Starts or stops moving every replica off a node. */
     CompletableFuture<Void> drain(String node, boolean draining);

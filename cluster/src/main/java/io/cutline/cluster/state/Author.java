@@ -4,7 +4,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 
 /**
- * The login on whose word a user is changed. It is judged in the metadata's log, since a change that was allowed when it was sent
+ * The login on whose word a user or a role is changed. It is judged in the metadata's log, since a change that was allowed when it was sent
  * may get there after the one that took its sender's password away.
  *
  * @param verifier that of the password with which it logged in
@@ -16,6 +16,6 @@ public record Author(String name, String verifier) {
         if (user == null || !user.verifier().equals(verifier)) {
             throw ErrorCode.UNAUTHENTICATED.error("user [", name, "] has been deleted, or has another password");
         }
-        return new Caller(name, user::rights);
+        return new Caller(name, Access.of(user, state.roles())::rights);
     }
 }

@@ -28,7 +28,8 @@ public record ClusterState(
         GroupInfo metadata,
         Map<String, User> users,
         Map<String, Deletion> deletions,
-        @Added(tag = 0, skippable = true) List<UUID> deleted) {
+        @Added(tag = 0, skippable = true) List<UUID> deleted,
+        @Added(tag = 1) Map<String, Role> roles) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
     private static final int DELETIONS_REMEMBERED = 500;
 
@@ -38,11 +39,12 @@ public record ClusterState(
         users = Collections.unmodifiableMap(new TreeMap<>(users));
         deletions = Collections.unmodifiableMap(new TreeMap<>(deletions));
         deleted = List.copyOf(deleted);
+        roles = Collections.unmodifiableMap(new TreeMap<>(roles));
     }
 
     /** A state without users or deletions. */
     public ClusterState(long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices, GroupInfo metadata) {
-        this(version, nodes, indices, metadata, Map.of(), Map.of(), List.of());
+        this(version, nodes, indices, metadata, Map.of(), Map.of(), List.of(), Map.of());
     }
 
     /** A state that no group replicates. */
@@ -79,6 +81,32 @@ public record ClusterState(
     public IndexInfo requireIndex(String name) {
         requireNoDeletion(name);
         return index(name).orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]"));
+    }
+
+    /** The index of this name, or those that have it as an alias. */
+    public List<IndexInfo> named(String name) {
+        IndexInfo index = indices.get(name);
+        return index != null
+                ? List.of(index)
+                : indices.values().stream()
+                        .filter(each -> each.aliases().containsKey(name))
+                        .toList();
+    }
+
+    /** The one index that a name or an alias stands for. An alias of several fails with BAD_REQUEST, unless one takes its writes and that will do. */
+    public Optional<IndexInfo> resolve(String name, boolean forWrites) {
+        List<IndexInfo> named = named(name);
+        if (named.size() <= 1) {
+            return named.stream().findFirst();
+        }
+        return Optional.of(named.stream()
+                .filter(index -> forWrites && index.aliases().get(name))
+                .findFirst()
+                .orElseThrow(() -> ErrorCode.BAD_REQUEST.error(
+                        "alias [",
+                        name,
+                        "] has more than one index",
+                        forWrites ? ", and none has is_write_index" : "")));
     }
 
     /** Empty for a node that names none, or is not listed. */
@@ -138,21 +166,25 @@ public record ClusterState(
     }
 
     public ClusterState withVersion(long newVersion) {
-        return new ClusterState(newVersion, nodes, indices, metadata, users, deletions, deleted);
+        return new ClusterState(newVersion, nodes, indices, metadata, users, deletions, deleted, roles);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
-        return new ClusterState(version, newNodes, indices, metadata, users, deletions, deleted);
+        return new ClusterState(version, newNodes, indices, metadata, users, deletions, deleted, roles);
     }
 
     public ClusterState withUsers(Map<String, User> newUsers) {
-        return new ClusterState(version, nodes, indices, metadata, newUsers, deletions, deleted);
+        return new ClusterState(version, nodes, indices, metadata, newUsers, deletions, deleted, roles);
+    }
+
+    public ClusterState withRoles(Map<String, Role> newRoles) {
+        return new ClusterState(version, nodes, indices, metadata, users, deletions, deleted, newRoles);
     }
 
     public ClusterState withIndex(IndexInfo index) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.put(index.name(), index);
-        return new ClusterState(version, nodes, changed, metadata, users, deletions, deleted);
+        return new ClusterState(version, nodes, changed, metadata, users, deletions, deleted, roles);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {
@@ -162,7 +194,7 @@ public record ClusterState(
                 .distinct()
                 .toList();
         List<UUID> last = all.subList(Math.max(0, all.size() - DELETIONS_REMEMBERED), all.size());
-        return new ClusterState(version, nodes, indices, metadata, users, changed, last);
+        return new ClusterState(version, nodes, indices, metadata, users, changed, last, roles);
     }
 
     /**
@@ -172,7 +204,7 @@ public record ClusterState(
     public ClusterState withoutRecordOf(Predicate<Deletion> overridden) {
         List<UUID> kept = new ArrayList<>(deleted);
         deletions.values().stream().filter(overridden).map(Deletion::index).forEach(kept::remove);
-        return new ClusterState(version, nodes, indices, metadata, users, deletions, kept);
+        return new ClusterState(version, nodes, indices, metadata, users, deletions, kept, roles);
     }
 
     /** Without the index of this name, or its deletion. */
@@ -186,7 +218,7 @@ public record ClusterState(
         changed.keySet().removeIf(names.negate());
         Map<String, Deletion> pending = new TreeMap<>(deletions);
         pending.keySet().removeIf(names.negate());
-        return new ClusterState(version, nodes, changed, metadata, users, pending, deleted);
+        return new ClusterState(version, nodes, changed, metadata, users, pending, deleted, roles);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -197,6 +229,6 @@ public record ClusterState(
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.replaceAll((_, index) ->
                 index.withGroups(index.groups().stream().map(replace).toList()));
-        return new ClusterState(version, nodes, changed, replace.apply(metadata), users, deletions, deleted);
+        return new ClusterState(version, nodes, changed, replace.apply(metadata), users, deletions, deleted, roles);
     }
 }

@@ -1,9 +1,12 @@
 package io.cutline.cluster.state;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * How the cluster was at some time after it was asked.
@@ -21,6 +24,7 @@ public record Health(
         Optional<String> metadataLeader,
         List<Replica> replicas,
         List<String> problems) {
+<<<<<<< ours
     /**
      * A draining node is stopped when this reaches 0. So its replica of the metadata counts too, and it does not matter whether the
      * node has answered.
@@ -32,6 +36,26 @@ public record Health(
                 .mapToLong(GroupInfo::shardCount)
                 .sum();
         return ofShards + (node.draining() && state.metadata().isOn(node.name()) ? 1 : 0);
+=======
+    /** How many documents each index has. One that has a shard without a leader is left out. */
+    public Map<String, Long> documents() {
+        Map<String, Long> documents = new TreeMap<>();
+        replicas.stream()
+                .filter(Replica::leader)
+                .collect(Collectors.groupingBy(Replica::index))
+                .forEach((name, leaders) -> {
+                    if (state.index(name)
+                            .filter(index -> leaders.size() >= index.settings().shards())
+                            .isPresent()) {
+                        documents.put(
+                                name,
+                                leaders.stream()
+                                        .mapToLong(replica -> replica.docs().orElse(0))
+                                        .sum());
+                    }
+                });
+        return documents;
+>>>>>>> theirs
     }
 
     /** From best to worst. */

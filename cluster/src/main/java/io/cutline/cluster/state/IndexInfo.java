@@ -3,7 +3,11 @@ package io.cutline.cluster.state;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Added;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
@@ -14,6 +18,8 @@ import org.apache.lucene.util.StringHelper;
  * @param uuid new each time that the name is created
  * @param epoch rises when an operator accepts a loss of writes, after which sequence numbers may be used again
  * @param open false until every group has elected a leader. Only an open index takes writes
+ * @param aliases its other names, each with whether this index takes the writes to it even if other indices share it
+ * @param aliasedIn the version of the metadata in which one of those last changed, here or on another index
  */
 public record IndexInfo(
         String name,
@@ -22,7 +28,26 @@ public record IndexInfo(
         boolean open,
         IndexSettings settings,
         Mapping mapping,
-        List<GroupInfo> groups) {
+        List<GroupInfo> groups,
+        @Added(tag = 1) Map<String, Boolean> aliases,
+        @Added(tag = 2) long aliasedIn) {
+    public static final int MAX_ALIASES = 1000;
+
+    public IndexInfo {
+        aliases = aliases.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(aliases));
+    }
+
+    public IndexInfo(
+            String name,
+            UUID uuid,
+            int epoch,
+            boolean open,
+            IndexSettings settings,
+            Mapping mapping,
+            List<GroupInfo> groups) {
+        this(name, uuid, epoch, open, settings, mapping, groups, Map.of(), 0);
+    }
+
     /** The shard that holds a document. This is part of the format on disk. */
     public static int shardOf(String id, int shards) {
         return Math.floorMod(StringHelper.murmurhash3_x86_32(new BytesRef(id), 0), shards);
@@ -38,16 +63,24 @@ public record IndexInfo(
     }
 
     public IndexInfo withMapping(Mapping newer) {
-        return new IndexInfo(name, uuid, epoch, open, settings, newer, groups);
+        return new IndexInfo(name, uuid, epoch, open, settings, newer, groups, aliases, aliasedIn);
     }
 
     public IndexInfo withSettings(IndexSettings newer) {
-        return new IndexInfo(name, uuid, epoch, open, newer, mapping, groups);
+        return new IndexInfo(name, uuid, epoch, open, newer, mapping, groups, aliases, aliasedIn);
     }
 
     public IndexInfo withGroups(List<GroupInfo> changed) {
         return new IndexInfo(
-                name, uuid, epoch, changed.stream().allMatch(GroupInfo::started), settings, mapping, changed);
+                name,
+                uuid,
+                epoch,
+                changed.stream().allMatch(GroupInfo::started),
+                settings,
+                mapping,
+                changed,
+                aliases,
+                aliasedIn);
     }
 
     public IndexInfo inNextEpoch() {
@@ -55,7 +88,11 @@ public record IndexInfo(
     }
 
     public IndexInfo inEpoch(int later) {
-        return new IndexInfo(name, uuid, later, open, settings, mapping, groups);
+        return new IndexInfo(name, uuid, later, open, settings, mapping, groups, aliases, aliasedIn);
+    }
+
+    public IndexInfo withAliases(Map<String, Boolean> changed, long version) {
+        return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, changed, version);
     }
 
     public List<GroupInfo> groupsOn(String node) {

@@ -125,7 +125,8 @@ class MetadataMachineTest {
     }
 
     private static MetadataMachine.Request addFields(String index, int from, int to) {
-        return new MetadataMachine.Request(UUID.randomUUID(), new Command.PutMapping(index, fields(from, to)));
+        return new MetadataMachine.Request(
+                UUID.randomUUID(), new Command.PutMapping(index, new Mapping(fields(from, to)), 0));
     }
 
     private static List<Mapping.Field> fields(int from, int to) {

@@ -28,12 +28,14 @@ class TakeoverTest {
     @Test
     void aFollowerTakesTheLeadFromOneThatLagsAndDoesNotTrustItAtOnceWhenItIsWell() throws IOException {
         try (TestGroup group = new TestGroup(root, PATIENT, "a", "b", "c")) {
-            group.leader("a");
+            TestGroup.Node first = group.leader("a");
             group.assertWhole();
+            long lostBefore = first.host.leadsLost();
             group.slowDown("a", Duration.ofMillis(150), Rpc.Lane.values());
             eventually().until(() -> group.tryWrite(0) && !group.leader().self().equals("a"));
             TestGroup.Node heir = group.leader();
             group.heal();
+            eventually().until(() -> first.host.leadsLost() == lostBefore + 1);
             throughout().until(() -> !heir.health.isFitToLead("a", VOTERS));
             group.assertWhole();
         }

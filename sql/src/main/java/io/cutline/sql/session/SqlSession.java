@@ -329,7 +329,7 @@ final class SqlSession implements Session {
         }
         String sqlState = "00000";
         try {
-            accounts.change(statement.changes().apply(accounts::hash));
+            accounts.change(caller, statement.changes().apply(accounts::hash));
             return TextResult.done(statement.tag());
         } catch (RuntimeException e) {
             sqlState = CutlineException.of(e).code().sqlState();
