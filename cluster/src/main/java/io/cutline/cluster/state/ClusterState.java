@@ -29,7 +29,7 @@ public record ClusterState(
         Map<String, User> users,
         Map<String, Deletion> deletions,
         @Added(tag = 0, skippable = true) List<UUID> deleted,
-        @Added(tag = 1) Map<String, Role> roles) {
+        @Added(tag = 2) Map<String, Role> roles) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
     private static final int DELETIONS_REMEMBERED = 500;
 

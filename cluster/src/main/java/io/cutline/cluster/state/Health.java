@@ -24,7 +24,6 @@ public record Health(
         Optional<String> metadataLeader,
         List<Replica> replicas,
         List<String> problems) {
-<<<<<<< ours
     /**
      * A draining node is stopped when this reaches 0. So its replica of the metadata counts too, and it does not matter whether the
      * node has answered.
@@ -36,7 +35,6 @@ public record Health(
                 .mapToLong(GroupInfo::shardCount)
                 .sum();
         return ofShards + (node.draining() && state.metadata().isOn(node.name()) ? 1 : 0);
-=======
     /** How many documents each index has. One that has a shard without a leader is left out. */
     public Map<String, Long> documents() {
         Map<String, Long> documents = new TreeMap<>();
@@ -55,7 +53,6 @@ public record Health(
                     }
                 });
         return documents;
->>>>>>> theirs
     }
 
     /** From best to worst. */
