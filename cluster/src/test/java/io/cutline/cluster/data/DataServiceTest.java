@@ -24,6 +24,7 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
+import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -264,6 +265,11 @@ class DataServiceTest {
     }
 
     private record ListStore(Runnable duringCommit) implements ShardStore {
+        @Override
+        public Dictionaries dictionaries() {
+            throw new UnsupportedOperationException();
+        }
+
         @Override
         public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) {
             ListShard shard = new ListShard();
