@@ -3,7 +3,6 @@ package io.cutline.server.cli;
 import io.cutline.core.CutlineException;
 import io.cutline.server.Build;
 import io.cutline.server.rest.TimeValue;
-import io.cutline.shard.part.Crowding;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -44,7 +43,6 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        Crowding.drawSeed();
         CommandLine line = new CommandLine(new Main())
                 .registerConverter(Duration.class, text -> TimeValue.parse("the value", text))
                 .setExecutionExceptionHandler(Main::report);

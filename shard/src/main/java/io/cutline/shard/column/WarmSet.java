@@ -1,6 +1,7 @@
 package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Type;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Tags;
@@ -36,14 +37,20 @@ public final class WarmSet {
             // An older commit has only the name and the type.
             Column column = warmColumn.length > 4
                     ? Codec.of(Column.class).decode(Base64.getDecoder().decode(warmColumn[4]))
-                    : new Column(
-                            URLDecoder.decode(warmColumn[0], StandardCharsets.UTF_8),
-                            Tags.constant(Type.class, Integer.parseInt(warmColumn[1])),
-                            fullText);
+                    : plainColumn(warmColumn[0], warmColumn[1], fullText);
             SharedField field = cache.field(index, column);
             if (Boolean.parseBoolean(warmColumn[2])) {
                 field.wantPostings();
             }
         });
+    }
+
+    /** Format 4 names a date's column as a timestamp without a zone. */
+    private static Column plainColumn(String name, String typeTag, boolean fullText) {
+        Type type = Tags.constant(Type.class, Integer.parseInt(typeTag));
+        return new Column(
+                URLDecoder.decode(name, StandardCharsets.UTF_8),
+                type == Type.TIMESTAMP ? FieldType.DATE.sqlType() : type,
+                fullText);
     }
 }

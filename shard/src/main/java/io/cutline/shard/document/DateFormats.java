@@ -5,27 +5,24 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Reads dates by a mapping's {@code format}: OpenSearch's names, or Java's patterns. The first that fits counts. */
 final class DateFormats {
-    private static final DateTimeFormatter ISO_8601 = new DateTimeFormatterBuilder()
+    /** English names, and the weeks of ISO 8601, which begin on Monday and belong to the year of their Thursday. */
+    private static final Locale LOCALE = Locale.forLanguageTag("en-u-fw-mon-rg-dezzzz");
+
+    private static final DateTimeFormatter PLAIN_ISO = strict(new DateTimeFormatterBuilder()
             .append(DateTimeFormatter.ISO_LOCAL_DATE)
             .optionalStart()
             .appendPattern("'T'HH[:mm[:ss")
@@ -34,9 +31,10 @@ final class DateFormats {
             .optionalEnd()
             .appendPattern("]]")
             .optionalEnd()
-            .appendPattern("[XXX][X]")
-            .toFormatter(Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
+            .appendPattern("[XXX][X]"));
+
+    private static final DateTimeFormatter PADDED_ISO = iso("uuuu-MM-dd['T'HH[:mm[:ss");
+    private static final DateTimeFormatter UNPADDED_ISO = iso("uuuu-M-d['T'H[:m[:s");
 
     /** Each of these is some form of ISO 8601 with at least a day, and is taken for all of them. */
     private static final Pattern ISO_NAMES = Pattern.compile(
@@ -44,15 +42,21 @@ final class DateFormats {
 
     private static final Map<String, String> NAMED_PATTERNS = Map.of(
             "year", "uuuu",
-            "year_month", "uuuu-MM",
+            "year_month", "uuuu-M",
             "basic_date", "uuuuMMdd",
             "basic_date_time", "uuuuMMdd'T'HHmmss.SSSXX",
-            "basic_date_time_no_millis", "uuuuMMdd'T'HHmmssXX");
+            "basic_date_time_no_millis", "uuuuMMdd'T'HHmmssXX",
+            "ordinal_date", "uuuu-DDD",
+            "basic_ordinal_date", "uuuuDDD",
+            "week_date", "YYYY-'W'ww-e",
+            "weekyear_week_day", "YYYY-'W'ww-e",
+            "weekyear_week", "YYYY-'W'ww");
 
     private static final Pattern EPOCH = Pattern.compile("-?\\d{1,18}(\\.\\d{1,9})?");
+    private static final Pattern WITHOUT_DAY = Pattern.compile("\\d{4}(-\\d\\d?)?");
 
-    /** ISO 8601 with at least a day. */
-    static final DateFormats ISO = new DateFormats("date");
+    /** For a field without options. Old logs are replayed by it, so it must never take more or less than it does. */
+    static final DateFormats ISO = new DateFormats(PLAIN_ISO);
 
     static final DateFormats DEFAULT = new DateFormats("strict_date_optional_time||epoch_millis");
 
@@ -61,40 +65,58 @@ final class DateFormats {
 
     DateFormats(String names) {
         for (String name : names.split("\\|\\|", -1)) {
-            add(name.replaceFirst("^strict_", ""));
+            add(name.replaceFirst("^strict_", ""), name.startsWith("strict_") ? PADDED_ISO : UNPADDED_ISO);
         }
     }
 
-    private void add(String name) {
+    private DateFormats(DateTimeFormatter only) {
+        add(only);
+    }
+
+    private void add(String name, DateTimeFormatter iso) {
         switch (name) {
             case "epoch_millis" -> formats.add(text -> sinceEpoch(text, 3));
             case "epoch_second" -> formats.add(text -> sinceEpoch(text, 6));
             case "date_optional_time", "date_optional_time_nanos", "iso8601", "rfc3339_lenient" -> {
-                add("date");
-                DateTimeFormatter withoutDay = pattern("uuuu[-MM]");
-                formats.add(text -> text.length() <= "2024-01".length() ? instant(withoutDay.parse(text)) : null);
+                add(iso);
+                DateTimeFormatter withoutDay = pattern("uuuu[-M]");
+                formats.add(
+                        text -> WITHOUT_DAY.matcher(text).matches() ? DateParts.instant(withoutDay.parse(text)) : null);
             }
-            default -> {
-                DateTimeFormatter formatter =
-                        ISO_NAMES.matcher(name).matches() ? ISO_8601 : pattern(NAMED_PATTERNS.getOrDefault(name, name));
-                formats.add(text -> instant(formatter.parse(text)));
-            }
+            default -> add(ISO_NAMES.matcher(name).matches() ? iso : pattern(NAMED_PATTERNS.getOrDefault(name, name)));
         }
+    }
+
+    private void add(DateTimeFormatter formatter) {
+        formats.add(text -> DateParts.instant(formatter.parse(text)));
+    }
+
+    /** A point or a comma may come before the fraction, and the zone may have a name. */
+    private static DateTimeFormatter iso(String throughSeconds) {
+        DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().appendPattern(throughSeconds);
+        for (char mark : new char[] {'.', ','}) {
+            builder.optionalStart()
+                    .appendLiteral(mark)
+                    .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, false)
+                    .optionalEnd();
+        }
+        return strict(builder.appendPattern("]]][XXX][X][VV]['['VV']']"));
     }
 
     private static DateTimeFormatter pattern(String pattern) {
         try {
             if (!pattern.isBlank() && !pattern.matches("[a-z]+(_[a-z]+)+")) {
-                return new DateTimeFormatterBuilder()
-                        .appendPattern(pattern)
-                        .parseDefaulting(ChronoField.ERA, 1)
-                        .toFormatter(Locale.ROOT)
-                        .withResolverStyle(ResolverStyle.STRICT);
+                return strict(
+                        new DateTimeFormatterBuilder().appendPattern(pattern).parseDefaulting(ChronoField.ERA, 1));
             }
         } catch (IllegalArgumentException _) {
             // Refused below, like an unknown name.
         }
         throw ErrorCode.BAD_DOCUMENT.error("the date format [", pattern, "] is not supported");
+    }
+
+    private static DateTimeFormatter strict(DateTimeFormatterBuilder builder) {
+        return builder.toFormatter(LOCALE).withResolverStyle(ResolverStyle.STRICT);
     }
 
     Optional<Instant> parse(String text) {
@@ -120,21 +142,5 @@ final class DateFormats {
                 .setScale(0, RoundingMode.FLOOR)
                 .longValueExact();
         return Instant.ofEpochSecond(micros / 1_000_000, micros % 1_000_000 * 1000);
-    }
-
-    /** What a format leaves out is the first month, the first day, midnight and UTC. */
-    private static Instant instant(TemporalAccessor parsed) {
-        LocalDate date = parsed.query(TemporalQueries.localDate());
-        if (date == null) {
-            boolean hasMonth = parsed.isSupported(ChronoField.MONTH_OF_YEAR);
-            date = LocalDate.of(parsed.get(ChronoField.YEAR), hasMonth ? parsed.get(ChronoField.MONTH_OF_YEAR) : 1, 1);
-        }
-        LocalTime time = parsed.query(TemporalQueries.localTime());
-        if (time == null && parsed.isSupported(ChronoField.HOUR_OF_AMPM)) {
-            return null;
-        }
-        return date.atTime(Objects.requireNonNullElse(time, LocalTime.MIDNIGHT))
-                .atZone(Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), ZoneOffset.UTC))
-                .toInstant();
     }
 }

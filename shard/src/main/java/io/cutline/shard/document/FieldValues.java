@@ -10,6 +10,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.net.Inet6Address;
 import java.nio.charset.StandardCharsets;
@@ -32,9 +33,21 @@ final class FieldValues {
     private static final Pattern IPV4 =
             Pattern.compile("((25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)\\.){3}(25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)");
 
+    /** A string with a zero or a plus in front, or such as 1E5 in a whole number, is more likely a code than a number. */
+    private static final Pattern WHOLE = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?");
+
+    private static final Pattern FRACTION = Pattern.compile("-?(0|[1-9]\\d*)?(\\.\\d+)?([eE][-+]?\\d+)?");
+    private static final Pattern DIGITS = Pattern.compile("-?\\d+");
+
+    /** A string of so many digits is more likely 20240106, or seconds, than milliseconds. */
+    private static final Pattern DOUBTFUL_MILLIS = Pattern.compile("(\\d{5,10}|\\d{14,})(\\.\\d+)?");
+
+    private static final double FIRST_INEXACT_DOUBLE = 0x1p53;
+
     private final Mapping.Field field;
     private final boolean isArray;
     private final boolean coerces;
+    private final boolean mayLose;
     private final boolean ignoresMalformed;
     private final int ignoreAbove;
     private final double scalingFactor;
@@ -47,6 +60,7 @@ final class FieldValues {
         this.field = field;
         isArray = field.has(FieldOption.ARRAY);
         coerces = field.has(FieldOption.COERCE);
+        mayLose = field.has(FieldOption.COERCE_WITH_LOSS);
         ignoresMalformed = field.has(FieldOption.IGNORE_MALFORMED);
         String above = field.options().get(FieldOption.IGNORE_ABOVE);
         ignoreAbove = above == null ? Integer.MAX_VALUE : Integer.parseInt(above);
@@ -90,6 +104,10 @@ final class FieldValues {
             throw foundArray();
         }
         require(token.isScalarValue(), "found an object");
+        // Such a value is well formed, so it is never passed over.
+        require(
+                field.type() != FieldType.UNSIGNED_LONG || !needsAll64Bits(json),
+                "above 2^63 - 1, where a bigint ends");
         if (!ignoresMalformed) {
             return convert(json, token);
         }
@@ -99,6 +117,12 @@ final class FieldValues {
         } catch (CutlineException _) {
             return null;
         }
+    }
+
+    private static boolean needsAll64Bits(JsonParser json) throws IOException {
+        return json.getTextLength() <= DIGITS_OF_A_LONG + 1
+                && DIGITS.matcher(json.getText()).matches()
+                && new BigInteger(json.getText()).shiftRight(Long.SIZE - 1).equals(BigInteger.ONE);
     }
 
     private Object convert(JsonParser json, JsonToken token) throws IOException {
@@ -159,7 +183,9 @@ final class FieldValues {
             return json.getBooleanValue();
         }
         String text = json.getText();
-        require(coerces && (text.equals("true") || text.equals("false") || text.isEmpty()), "expected true or false");
+        require(
+                coerces && (text.equals("true") || text.equals("false") || (mayLose && text.isEmpty())),
+                "expected true or false");
         return text.equals("true");
     }
 
@@ -175,9 +201,20 @@ final class FieldValues {
         if (coerced && json.getTextLength() == 0) {
             return null;
         }
-        double number = coerced ? decimal(json).doubleValue() : json.getDoubleValue();
+        double number = coerced ? decimal(json, FRACTION).doubleValue() : json.getDoubleValue();
         require(Math.abs(number) <= largest, "out of range");
+        boolean mustBeExact = !mayLose && (coerced || field.type() != FieldType.DOUBLE);
+        require(!mustBeExact || keepsDigits(number, json), "a whole number with more digits than the type keeps");
         return number;
+    }
+
+    private static boolean keepsDigits(double number, JsonParser json) throws IOException {
+        if (Math.abs(number) < FIRST_INEXACT_DOUBLE
+                || !DIGITS.matcher(json.getText().strip()).matches()) {
+            return true;
+        }
+        BigDecimal sent = new BigDecimal(json.getText().strip());
+        return sent.compareTo(new BigDecimal(number)) == 0 || sent.compareTo(BigDecimal.valueOf(number)) == 0;
     }
 
     private Long whole(JsonParser json, long min, long max) throws IOException {
@@ -187,7 +224,9 @@ final class FieldValues {
         boolean plain = json.currentToken() == JsonToken.VALUE_NUMBER_INT
                 && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
         try {
-            long value = plain ? json.getLongValue() : truncated(decimal(json)).longValueExact();
+            long value = plain
+                    ? json.getLongValue()
+                    : truncated(decimal(json, WHOLE)).longValueExact();
             require(min <= value && value <= max, "out of range");
             return value;
         } catch (ArithmeticException _) {
@@ -198,34 +237,57 @@ final class FieldValues {
     /** Rounding takes time in proportion to the exponent, so only a number of a long's size is rounded. */
     private BigDecimal truncated(BigDecimal number) {
         long digits = (long) number.precision() - number.scale();
-        if (!coerces || digits > DIGITS_OF_A_LONG) {
+        if (!mayLose || digits > DIGITS_OF_A_LONG) {
             return number;
         }
         return digits <= 0 ? BigDecimal.ZERO : number.setScale(0, RoundingMode.DOWN);
     }
 
-    private BigDecimal decimal(JsonParser json) throws IOException {
-        require(json.currentToken().isNumeric() || json.getTextLength() <= LONGEST_NUMBER, "expected a number");
+    /** @param spelling that a string must have, unless the value may change */
+    private BigDecimal decimal(JsonParser json, Pattern spelling) throws IOException {
+        boolean isNumber = json.currentToken().isNumeric();
+        require(isNumber || json.getTextLength() <= LONGEST_NUMBER, "expected a number");
+        String text = json.getText().strip();
         try {
-            return new BigDecimal(json.getText().strip());
+            BigDecimal number = new BigDecimal(text);
+            require(
+                    isNumber || mayLose || spelling.matcher(text).matches(),
+                    "as a number the string would lose its zeros, sign or letter");
+            return number;
         } catch (NumberFormatException _) {
             throw refusal("not a number, or out of range");
         }
     }
 
     private Instant instant(JsonParser json) throws IOException {
-        if (formats == null && !json.hasToken(JsonToken.VALUE_STRING)) {
+        boolean string = json.hasToken(JsonToken.VALUE_STRING);
+        boolean surelyMillis = json.hasToken(JsonToken.VALUE_NUMBER_INT) && json.getTextLength() != "2024".length();
+        if (formats == null && !string && (surelyMillis || !coerces)) {
             return Instant.ofEpochMilli(whole(json, FIRST.toEpochMilli(), LAST.toEpochMilli()));
+        }
+        String text = json.hasToken(JsonToken.VALUE_NUMBER_FLOAT) ? withoutExponent(json) : json.getText();
+        if (formats == null
+                && string
+                && coerces
+                && !mayLose
+                && DOUBTFUL_MILLIS.matcher(text).matches()) {
+            throw refusal("these digits may be a date, seconds or milliseconds; give the field a format");
         }
         DateFormats usual = coerces ? DateFormats.DEFAULT : DateFormats.ISO;
         Instant instant = (formats == null ? usual : formats)
-                .parse(json.getText())
+                .parse(text)
                 .orElseThrow(() -> refusal(
                         formats == null
                                 ? "not an ISO 8601 date"
                                 : "not a date of the format " + field.options().get(FieldOption.FORMAT)));
         require(!instant.isBefore(FIRST) && !instant.isAfter(LAST), "out of range");
         return instant;
+    }
+
+    private String withoutExponent(JsonParser json) throws IOException {
+        BigDecimal number = decimal(json, FRACTION);
+        require(Math.abs((long) number.scale()) <= LONGEST_NUMBER, "out of range");
+        return number.toPlainString();
     }
 
     private void require(boolean holds, String reason) {

@@ -27,7 +27,8 @@ final class MappedPaths {
             int[] together = positions.merge(
                     mapped.get(position).path() + '.',
                     new int[] {position},
-                    (some, more) -> IntStream.concat(Arrays.stream(some), Arrays.stream(more)).toArray());
+                    (some, more) -> IntStream.concat(Arrays.stream(some), Arrays.stream(more))
+                            .toArray());
             most = Math.max(most, together.length);
         }
         mostCopies = most;

@@ -15,8 +15,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeSet;
 
 /** Finds what a source has beyond a mapping, and types it as OpenSearch's dynamic mapping does. */
 public final class NewFields {
@@ -26,17 +27,15 @@ public final class NewFields {
 
     private final Mapping mapping;
     private final Set<String> values = new HashSet<>();
-    private final Set<String> objects = new HashSet<>();
+
+    /** Those, and each object that says what becomes of new fields with a dot after it. */
+    private final NavigableSet<String> names = new TreeSet<>();
 
     NewFields(Mapping mapping) {
         this.mapping = mapping;
         mapping.fields().forEach(field -> values.add(field.path()));
-        objects.addAll(mapping.dynamic().keySet());
-        for (String name : Stream.concat(values.stream(), objects.stream()).toList()) {
-            for (int dot = name.indexOf('.'); dot >= 0; dot = name.indexOf('.', dot + 1)) {
-                objects.add(name.substring(0, dot));
-            }
-        }
+        names.addAll(values);
+        mapping.dynamic().keySet().forEach(object -> names.add(object + '.'));
     }
 
     /** The fields that have to be mapped before these writes are sent. A document that will be refused adds none. */
@@ -94,7 +93,8 @@ public final class NewFields {
     }
 
     private boolean mayHoldNew(String path) {
-        if (objects.contains(path) && !path.isEmpty()) {
+        String inside = names.ceiling(path + '.');
+        if (inside != null && inside.startsWith(path + '.') && !path.isEmpty()) {
             return true;
         }
         String mappable = path.substring(0, Math.min(path.length(), Mapping.MAX_NAME_LENGTH + 1));
@@ -117,8 +117,8 @@ public final class NewFields {
                 }
             }
             default -> {
-                if (!found.containsKey(path) && mapping.dynamicAt(path) == Mapping.Dynamic.TRUE) {
-                    fieldsFor(json, path, inArray).forEach(field -> found.putIfAbsent(field.name(), field));
+                if (isOpen(found.get(path), json) && mapping.dynamicAt(path) == Mapping.Dynamic.TRUE) {
+                    fieldsFor(json, path, inArray).forEach(field -> found.put(field.name(), field));
                 }
                 if (mapping.fields().size() + found.size() > Mapping.MAX_FIELDS) {
                     throw ErrorCode.BAD_REQUEST.error(
@@ -126,6 +126,11 @@ public final class NewFields {
                 }
             }
         }
+    }
+
+    /** Whether the current value decides the type. A fraction does so after whole numbers of the same source too. */
+    private static boolean isOpen(Mapping.Field soFar, JsonParser json) {
+        return soFar == null || (soFar.type() == FieldType.LONG && json.hasToken(JsonToken.VALUE_NUMBER_FLOAT));
     }
 
     private static List<Mapping.Field> fieldsFor(JsonParser json, String path, boolean inArray) throws IOException {

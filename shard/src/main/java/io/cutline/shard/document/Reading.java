@@ -36,17 +36,24 @@ final class Reading {
     /** What has been found for a field that is an array. */
     private static final class Elements {
         final int position;
-        /** The outermost array of the source that it is read from, or its lone value. */
-        final long origin;
-
         final List<Object> kept = new ArrayList<>();
-        int count;
-        long lastAdded;
 
-        Elements(int position, long origin) {
+        /** The place of the outermost array that it is read from, or of its lone value. 0 while it is empty. */
+        long origin;
+
+        long lastAdded;
+        int count;
+
+        Elements(int position) {
             this.position = position;
-            this.origin = origin;
         }
+    }
+
+    /** The arrays of objects at one path, and the fields that gather from them. */
+    private static final class Gathering {
+        final List<Elements> fields = new ArrayList<>();
+        long origin;
+        int objects;
     }
 
     private final JsonParser json;
@@ -56,8 +63,7 @@ final class Reading {
     private final Map<Integer, CutlineException> misfits = new TreeMap<>();
     private final Map<Integer, Elements> arrays = new HashMap<>();
 
-    /** By the path of each array of objects that has been met. */
-    private final Map<String, List<Elements>> gathering = new HashMap<>();
+    private final Map<String, Gathering> gatheringByPath = new HashMap<>();
 
     private final Set<String> spoiledObjects = new HashSet<>();
 
@@ -138,31 +144,41 @@ final class Reading {
     private void readObjects(String path, String key) throws IOException {
         long around = outermost;
         outermost = around == 0 ? ++place : around;
-        List<Elements> fields = gathering.computeIfAbsent(path, _ -> startGathering(path, key));
+        Gathering gathering = gatheringByPath.computeIfAbsent(path, _ -> startGathering(path, key));
         readEach(() -> {
             long object = ++place;
             readObject(path, key);
-            for (Elements field : fields) {
-                if (field.lastAdded < object) {
-                    add(field, null);
-                }
-            }
-            fields.removeIf(field -> field.count > MAX_ELEMENTS);
+            endObject(gathering, object);
         });
         outermost = around;
     }
 
+    /** A write does not visit each field for each object, which for empty ones could take a thousand times their size. */
+    private void endObject(Gathering gathering, long object) {
+        if (++gathering.objects > MAX_ELEMENTS || gathering.origin != outermost) {
+            gathering.origin = outermost;
+            gathering.fields.removeIf(field -> !mayGrow(field, gathering.objects));
+        }
+        if (purpose == Purpose.QUERY) {
+            for (Elements field : gathering.fields) {
+                if (field.lastAdded < object) {
+                    keep(field, null);
+                }
+            }
+        }
+    }
+
     /** A single-valued field that coerces minds the array only if that holds a value for it. */
-    private List<Elements> startGathering(String path, String key) {
-        List<Elements> fields = new ArrayList<>();
+    private Gathering startGathering(String path, String key) {
+        Gathering gathering = new Gathering();
         paths.within(path).forEach(position -> {
             if (paths.field(position).isArray()) {
-                fields.add(elementsOf(position));
+                gathering.fields.add(elementsOf(position));
             } else if (!paths.field(position).coerces()) {
                 misfit(position, notAnObject(key));
             }
         });
-        return fields;
+        return gathering;
     }
 
     private static CutlineException notAnObject(String key) {
@@ -231,27 +247,34 @@ final class Reading {
     }
 
     private void add(Elements elements, Object value) {
-        elements.lastAdded = place;
-        elements.count++;
-        boolean fits = elements.count <= MAX_ELEMENTS && elements.origin == origin();
-        if (fits && purpose == Purpose.QUERY) {
-            elements.kept.add(value);
-        } else if (!fits && !misfits.containsKey(elements.position)) {
-            FieldValues field = paths.field(elements.position);
-            misfit(
-                    elements.position,
-                    elements.count > MAX_ELEMENTS
-                            ? field.refusal("an array may have " + MAX_ELEMENTS + " elements")
-                            : field.givenTwice());
+        if (mayGrow(elements, ++elements.count) && purpose == Purpose.QUERY) {
+            keep(elements, value);
         }
     }
 
-    private Elements elementsOf(int position) {
-        return arrays.computeIfAbsent(position, _ -> new Elements(position, origin()));
+    private void keep(Elements elements, Object value) {
+        elements.lastAdded = place;
+        elements.kept.add(value);
     }
 
-    private long origin() {
-        return outermost == 0 ? place : outermost;
+    /** Elements from two places in the source would not stand beside those of the other fields. */
+    private boolean mayGrow(Elements elements, int count) {
+        FieldValues field = paths.field(elements.position);
+        long origin = outermost == 0 ? place : outermost;
+        if (elements.origin != 0 && elements.origin != origin) {
+            misfit(elements.position, field.givenTwice());
+            return false;
+        }
+        if (count > MAX_ELEMENTS) {
+            misfit(elements.position, field.refusal("an array may have " + MAX_ELEMENTS + " elements"));
+            return false;
+        }
+        elements.origin = origin;
+        return true;
+    }
+
+    private Elements elementsOf(int position) {
+        return arrays.computeIfAbsent(position, Elements::new);
     }
 
     private void misfit(int position, CutlineException refusal) {

@@ -1,6 +1,9 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Tags;
 import io.cutline.shard.document.SharedValues;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -12,7 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * A list of columns, each known only by a digest of its name and type. It goes into every commit, which Lucene keeps on the heap
+ * A list of columns, each known only by a digest of its name, type and options. It goes into every commit, which Lucene keeps on the heap
  * several times over, and the names themselves could take megabytes. Shards with equal lists share one.
  */
 final class ColumnDigests {
@@ -44,7 +47,7 @@ final class ColumnDigests {
         return encoded;
     }
 
-    /** -1 if the list lacks the column, with exactly this type. */
+    /** -1 if the list lacks the column, with exactly this type and these options. */
     int positionOf(Column column) {
         return positions.getOrDefault(next(ByteBuffer.wrap(digestOf(column))), -1);
     }
@@ -53,9 +56,27 @@ final class ColumnDigests {
         return new UUID(digests.getLong(), digests.getLong());
     }
 
+    /** Stored digests depend on every character of this. */
+    private static String parsedAs(Column column) {
+        if (column.field().isEmpty()) {
+            String type = column.type() == FieldType.DATE.sqlType()
+                    ? "TIMESTAMP"
+                    : column.type().name();
+            return type + ' ' + column.fullText();
+        }
+        Mapping.Field field = column.field().get();
+        StringBuilder text = new StringBuilder().append(Tags.of(field.type()));
+        field.options().entrySet().stream()
+                .map(option ->
+                        "," + Tags.of(option.getKey()) + ':' + option.getValue().length() + ':' + option.getValue())
+                .sorted()
+                .forEach(text::append);
+        return text.toString();
+    }
+
     /** Two columns with one digest would give wrong answers, so it is one whose collisions nobody can find. */
     private static byte[] digestOf(Column column) {
-        String text = column.type().name() + ' ' + column.fullText() + ' ' + column.name();
+        String text = parsedAs(column) + ' ' + column.name();
         ByteBuffer chars = ByteBuffer.allocate(Character.BYTES * text.length());
         chars.asCharBuffer().put(text);
         try {

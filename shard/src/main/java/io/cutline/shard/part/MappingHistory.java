@@ -45,7 +45,10 @@ public final class MappingHistory {
     private record Parsed(ColumnDigests columns, long[] fromSeqNos) {
         OptionalLong firstSeqNo(Column column) {
             int position = columns.positionOf(column);
-            if (position < 0 && column.type() == Type.TEXT && !column.fullText()) {
+            if (position < 0
+                    && column.type() == Type.TEXT
+                    && !column.fullText()
+                    && column.field().isEmpty()) {
                 position = columns.positionOf(new Column(column.name(), Type.TEXT, true));
             }
             return position < 0 || fromSeqNos[position] == NEVER
@@ -128,7 +131,10 @@ public final class MappingHistory {
 
     /** Whether values that were parsed for one column are those of another. Text keeps every string that a keyword does. */
     static boolean holds(Column parsed, Column wanted) {
-        return parsed.type() == wanted.type() && !wanted.type().isArray() && (parsed.fullText() || !wanted.fullText());
+        return parsed.type() == wanted.type()
+                && parsed.field().equals(wanted.field())
+                && !wanted.type().isArray()
+                && (parsed.fullText() || !wanted.fullText());
     }
 
     /** Empty if no row so far was parsed for a field that {@link #holds} the column. */

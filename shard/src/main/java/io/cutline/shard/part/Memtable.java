@@ -51,7 +51,7 @@ public final class Memtable extends Part {
 
     public void add(Document document, Mapping writtenUnder) {
         int row = rows;
-        if (writtenUnder.isNewerThan(mapping)) {
+        if (writtenUnder.fields().size() > mapping.fields().size()) {
             mapping = writtenUnder;
         }
         if (row == documents.length) {
@@ -85,7 +85,7 @@ public final class Memtable extends Part {
         return new Newest.Tombstone(tombstone.version(), tombstone.id(), (Long) tombstone.value(0));
     }
 
-    /** The newest that any of its rows was written under. */
+    /** The longest that any of its rows was written under. */
     public Mapping mapping() {
         return mapping;
     }
@@ -259,7 +259,8 @@ public final class Memtable extends Part {
     public boolean hasTerms(String column) {
         Mapping known = mapping;
         int position = Document.position(known, column);
-        return isId(column) || (position >= 0 && known.fields().get(position).type().isFullText());
+        return isId(column)
+                || (position >= 0 && known.fields().get(position).type().isFullText());
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.cutline.shard.projection;
 import io.cutline.shard.column.ChainedPostings;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
-import io.cutline.shard.column.Postings;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Change;
 import io.cutline.shard.part.EndVersions;

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Some columns of a node's shards of an index, sorted by key at one moment and kept current from then on. Thread-safe. */
@@ -37,7 +36,7 @@ final class Projection {
 
     interface Progress {
         /** May let other work run, or give the build up. */
-        void made(LongSupplier bytesOfWaitingWrites) throws NoRoomException;
+        void made(WaitingWrites waiting) throws NoRoomException;
     }
 
     /** What the shards had been written through when {@code added} was taken. */
@@ -102,10 +101,12 @@ final class Projection {
                 }
                 readers.add((PartsReader) reader);
             }
-            built = new Sorter(
-                            mode, members, readers, pool, memory, () -> progress.made(() -> bytesWaiting(members, at)))
+            WaitingWrites waiting = new WaitingWrites(members, at);
+            Optional<Projection> sorted = new Sorter(mode, members, readers, pool, memory, () -> progress.made(waiting))
                     .sort(key, fields)
                     .map(run -> new Projection(at, key, run, memory, cache));
+            sorted.ifPresent(projection -> projection.takeIn(waiting));
+            built = sorted;
             return built;
         } finally {
             readers.forEach(PartsReader::close);
@@ -115,12 +116,20 @@ final class Projection {
         }
     }
 
-    private static long bytesWaiting(Members members, Change[] at) {
-        long bytes = 0;
-        for (int member = 0; member < at.length; member++) {
-            bytes += members.get(member).lastChange().bytesSince(at[member]);
+    /** Before anyone else has the projection. */
+    private synchronized void takeIn(WaitingWrites waiting) {
+        long writes = 0;
+        for (int member = 0; member < applied.length; member++) {
+            for (Change change : waiting.of(member)) {
+                if (!apply(member, change)) {
+                    stopFollowing();
+                    return;
+                }
+                applied[member] = change;
+                writes++;
+            }
         }
-        return bytes;
+        publish(writes);
     }
 
     boolean has(Collection<SharedField> needed) {

@@ -345,11 +345,11 @@ public final class Projections implements AutoCloseable {
             }
         }
 
-        private void yieldOrGiveUp(LongSupplier bytesOfWaitingWrites) throws NoRoomException {
+        private void yieldOrGiveUp(WaitingWrites waiting) throws NoRoomException {
             CpuScheduler.checkpoint();
             if (cache.tick() != measuredAtTick) {
                 measuredAtTick = cache.tick();
-                waitingBytes = bytesOfWaitingWrites.getAsLong();
+                waitingBytes = waiting.gather();
             }
             if (closed || forgotten || waitingBytes > cache.budgetBytes() / WAITING_SHARE) {
                 throw new NoRoomException();
@@ -373,7 +373,8 @@ public final class Projections implements AutoCloseable {
             long startTick = cache.tick();
             Optional<Projection> built = Optional.empty();
             try {
-                built = Projection.build(mode, members, key, () -> Set.copyOf(askedAtTick.keySet()), pool, cache, progress);
+                built = Projection.build(
+                        mode, members, key, () -> Set.copyOf(askedAtTick.keySet()), pool, cache, progress);
                 built.ifPresent(Projection::follow);
             } catch (NoRoomException _) {
                 LOG.debug("There is no room for a projection by {}", key.column());

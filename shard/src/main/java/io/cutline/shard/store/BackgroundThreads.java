@@ -1,8 +1,8 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.cpu.CpuScheduler;
-import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.Deferrable;
+import io.cutline.core.cpu.Priority;
 import io.cutline.core.rpc.ThreadScheduler;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;

@@ -23,7 +23,6 @@ record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge, int 
         this(pool, oneMemtableBytes, memtableAge, 8_000_000);
     }
 
-
     /**
      * For a store that shares no pool.
      *

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.lucene.codecs.CodecUtil;
@@ -99,9 +100,26 @@ final class ShardFiles extends NRTCachingDirectory {
 
     /** Reads the newest commit against its checksums. */
     SegmentInfos verifyNewest() throws IOException {
-        SegmentInfos commit = blamingDamage(() -> SegmentInfos.readLatestCommit(this));
+        String name = SegmentInfos.getLastCommitSegmentsFileName(this);
+        if (name == null) {
+            throw new CorruptIndexException("there are segments and no commit", toString());
+        }
+        verify(List.of(name));
+        SegmentInfos commit = blamingDamage(() -> readVerified(name));
         verify(commit.files(true));
         return commit;
+    }
+
+    /** Lucene blames a format only in a file whose checksum holds. Every replica would have it, so none may be thrown away for it. */
+    private SegmentInfos readVerified(String commit) throws IOException {
+        try {
+            return SegmentInfos.readCommit(this, commit);
+        } catch (IndexFormatTooOldException | IndexFormatTooNewException | IllegalArgumentException e) {
+            throw new IOException(
+                    "the shard is whole, but another version of Lucene wrote it. Start the release that did: "
+                            + e.getMessage(),
+                    e);
+        }
     }
 
     void verify(Collection<String> names) throws IOException {
@@ -118,12 +136,7 @@ final class ShardFiles extends NRTCachingDirectory {
     private <T> T blamingDamage(IOSupplier<T> read) throws IOException {
         try {
             return read.get();
-        } catch (NoSuchFileException
-                | FileNotFoundException
-                | EOFException
-                | IndexFormatTooOldException
-                | IndexFormatTooNewException
-                | IllegalArgumentException e) {
+        } catch (NoSuchFileException | FileNotFoundException | EOFException | IllegalArgumentException e) {
             throw new CorruptIndexException("damaged or missing file: " + e.getMessage(), toString(), e);
         }
     }

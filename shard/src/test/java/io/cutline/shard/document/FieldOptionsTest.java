@@ -180,6 +180,7 @@ class FieldOptionsTest {
                 new Mapping(List.of(field("o.many", FieldType.LONG, "ARRAY="), field("o.one", FieldType.LONG, null))));
         parser.parse(json("{'o':[{'many':1},{'many':2}]}"));
         assertRefused(parser, json("{'o':[{'one':1}]}"), ErrorCode.BAD_DOCUMENT);
+        assertRefused(parser, json("{'o':[" + "{},".repeat(100_000) + "{}]}"), ErrorCode.BAD_DOCUMENT);
         assertRefused(parser, json("{'o':{'many':[" + "1,".repeat(100_000) + "1]}}"), ErrorCode.BAD_DOCUMENT);
     }
 
@@ -190,6 +191,7 @@ class FieldOptionsTest {
             'o':[{'a':1,'b':[]},[{'a':2,'b':[10]}]]       ; [1, 2]          ; [null, 10]
             'o':[{'a':1}]                                 ; [1]             ; [null]
             'o':[]                                        ; []              ; []
+            'o':[],'o.b':[7]                              ; []              ; [7]
             'o':{'a':1}                                   ; [1]             ; null
             'o.b':7,'o':[{'a':1,'b':10}]                  ; [1]             ; null
             """)
@@ -206,7 +208,9 @@ class FieldOptionsTest {
     }
 
     private static String elements(String name, String source) {
-        return String.valueOf(DocumentParser.readerOf(field(name, FieldType.LONG, "ARRAY=").column()).apply(json(source)));
+        return String.valueOf(
+                DocumentParser.readerOf(field(name, FieldType.LONG, "ARRAY=").column())
+                        .apply(json(source)));
     }
 
     @Test

@@ -180,7 +180,8 @@ class LargeProjectionTest {
 
     private static Projections projectionsOf(LiveShard shard, ColumnCache cache, ChildPool memory) {
         var builders = new Projections.Builders(Runnable::run, Runnable::run);
-        return new Projections(ProjectionMode.AUTO, ROWS, cache, memory, List.of(shard), Runnable::run, builders, () -> 0);
+        return new Projections(
+                ProjectionMode.AUTO, ROWS, cache, memory, List.of(shard), Runnable::run, builders, () -> 0);
     }
 
     @Test

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
-import io.cutline.shard.part.Change;
-import io.cutline.shard.part.LiveShard;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.Expr;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
+import io.cutline.shard.part.Change;
+import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.MappingHistory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -72,10 +72,13 @@ class RetypedFieldTest {
     /** The digests are those that format 4 has for these two fields. */
     @Test
     void aFieldWithoutOptionsKeepsItsStoredDigest() {
-        MappingHistory history = MappingHistory.decode(new MappingHistory.Encoded("tBZ9SvtG4oebAV0Yr1MBRE8CawD9slvSTJVsSIWBU3M=", "3\n5"));
+        MappingHistory history = MappingHistory.decode(
+                new MappingHistory.Encoded("tBZ9SvtG4oebAV0Yr1MBRE8CawD9slvSTJVsSIWBU3M=", "3\n5"));
 
-        assertThat(history.firstSeqNo(new Mapping.Field("key", FieldType.KEYWORD).column())).hasValue(3);
-        assertThat(history.firstSeqNo(new Mapping.Field("at", FieldType.DATE).column())).hasValue(5);
+        assertThat(history.firstSeqNo(new Mapping.Field("key", FieldType.KEYWORD).column()))
+                .hasValue(3);
+        assertThat(history.firstSeqNo(new Mapping.Field("at", FieldType.DATE).column()))
+                .hasValue(5);
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -115,7 +114,8 @@ class UpdateTest {
 
     /** Also makes the patch's changes to the values by name. */
     private String drawPatch(Map<String, Long> values) {
-        List<String> names = new ArrayList<>(Stream.concat(LEAVES.stream(), OBJECTS.stream()).toList());
+        List<String> names =
+                new ArrayList<>(Stream.concat(LEAVES.stream(), OBJECTS.stream()).toList());
         Collections.shuffle(names, random);
         ObjectNode patch = Model.JSON.createObjectNode();
         for (int changes = random.nextInt(4); changes > 0 && !names.isEmpty(); changes--) {
@@ -164,7 +164,8 @@ class UpdateTest {
         Write.Index next = external(6);
         var first = (WriteResult.Applied) apply(external(5));
 
-        assertThat(update(patch, true).equals(new WriteResult.Unchanged(first.version()))).isEqualTo(noop);
+        assertThat(update(patch, true).equals(new WriteResult.Unchanged(first.version())))
+                .isEqualTo(noop);
         assertThat(one.shard.maxSeqNo()).isEqualTo(noop ? 0 : 1);
         assertThat(apply(next) instanceof WriteResult.Applied).isEqualTo(noop);
         assertThat(update(patch, false)).isInstanceOf(WriteResult.Applied.class);
@@ -184,7 +185,9 @@ class UpdateTest {
     }
 
     private WriteResult apply(Write write) throws IOException {
-        return one.shard.apply(new Shard.Stamp(one.shard.appliedLogIndex() + 1, 1, 0), mapping, List.of(write)).getFirst();
+        return one.shard
+                .apply(new Shard.Stamp(one.shard.appliedLogIndex() + 1, 1, 0), mapping, List.of(write))
+                .getFirst();
     }
 
     private String source() throws IOException {
@@ -192,7 +195,9 @@ class UpdateTest {
     }
 
     private static Mapping longs(List<String> names) {
-        return new Mapping(names.stream().map(name -> new Mapping.Field(name, FieldType.LONG)).toList());
+        return new Mapping(names.stream()
+                .map(name -> new Mapping.Field(name, FieldType.LONG))
+                .toList());
     }
 
     private static byte[] json(String text) {
