@@ -35,6 +35,8 @@ public record Health(
                 .mapToLong(GroupInfo::shardCount)
                 .sum();
         return ofShards + (node.draining() && state.metadata().isOn(node.name()) ? 1 : 0);
+    }
+
     /** How many documents each index has. One that has a shard without a leader is left out. */
     public Map<String, Long> documents() {
         Map<String, Long> documents = new TreeMap<>();
