@@ -2,7 +2,6 @@ package io.cutline.server;
 
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.raft.CheckedFile;
-import io.cutline.core.wire.WireLevel;
 import picocli.CommandLine;
 
 /** Which build this is, for {@code --version} and {@code GET /}. */
@@ -19,8 +18,7 @@ public final class Build implements CommandLine.IVersionProvider {
     public String[] getVersion() {
         return new String[] {
             "Cutline %s, commit %s".formatted(VERSION, commit()),
-            "wire version %d, wire level %d, format version %d"
-                    .formatted(NettyTransport.WIRE_VERSION, WireLevel.CURRENT, CheckedFile.FORMAT_VERSION)
+            "wire version %d, format version %d".formatted(NettyTransport.WIRE_VERSION, CheckedFile.FORMAT_VERSION)
         };
     }
 }

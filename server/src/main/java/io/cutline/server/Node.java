@@ -62,20 +62,12 @@ public final class Node implements AutoCloseable {
     public static final Duration TIME_TO_CLOSE =
             TIME_TO_ANSWER.plus(ClusterNode.TIME_TO_LEAVE).plusSeconds(1);
 
-<<<<<<< HEAD
-    private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final ThreadScheduler cutThread = new ThreadScheduler("cuts", BootClock::nanoTime);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
-=======
     /** As old as a cut may be for a session that has not said otherwise. */
     private static final Duration STALE_CUT = Duration.ofSeconds(30);
 
     private final Metrics metrics = new Metrics();
     private final MeterRegistry meters = metrics.registry();
-    private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    private final ThreadScheduler cutThread = new ThreadScheduler("cuts", BootClock::nanoTime);
     private final ThreadScheduler queryThread = new ThreadScheduler("queries");
     private final Ports ports = new Ports();
     private final NodeConfig config;
@@ -164,27 +156,13 @@ public final class Node implements AutoCloseable {
         cuts.start();
         warmUp.run(cluster, config.seeds());
         Budget bodies = new Budget(cluster.memory().child(MemoryUse.HTTP_REQUESTS));
-<<<<<<< HEAD
         Budget longMessages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
         // Beside the pool, so that short statements still get in when that is full.
         Budget shortMessages = new Budget(NodeSetting.MEMORY.value() / 8);
-        measure();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        Budget messages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
-        measure();
-=======
-        Budget messages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
         measure(credentials);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         ports.listen(
                 sql,
-<<<<<<< HEAD
-                new PgProtocol(clientSessions(), shortMessages, longMessages, meters, security),
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                new PgProtocol(clientSessions(), messages, meters, security),
-=======
-                new PgProtocol(clientSessions(directory), messages, meters, security, audit),
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                new PgProtocol(clientSessions(directory), shortMessages, longMessages, meters, security, audit),
                 Thread.ofVirtual().name("sql-", 0).factory());
         // Virtual threads are never preempted, so a few busy queries could hold up writes that shared their carriers.
         ports.listen(

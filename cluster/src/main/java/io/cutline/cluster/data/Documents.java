@@ -6,6 +6,7 @@ import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.relay.Relays;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
@@ -109,6 +110,16 @@ public final class Documents {
         if (!window.admits(waiting.isShortOfMemory()) || (window.fallsBehind() && !window.admitsBeside(backlog()))) {
             throw tooFast(index);
         }
+    }
+
+    /** The index that takes the writes to a name or an alias, as far as this node knows. Never waits or fails. */
+    public String likelyTarget(String name) {
+        List<IndexInfo> named = context.catalog().state().named(name);
+        return named.stream()
+                .filter(index -> named.size() == 1 || index.aliases().get(name))
+                .map(IndexInfo::name)
+                .findFirst()
+                .orElse(name);
     }
 
     private WriteWindow.Backlog backlog() {

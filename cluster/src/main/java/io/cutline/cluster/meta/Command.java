@@ -12,6 +12,7 @@ import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;

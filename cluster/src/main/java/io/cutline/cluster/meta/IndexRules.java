@@ -6,6 +6,7 @@ import io.cutline.cluster.state.NodeInfo;
 import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;

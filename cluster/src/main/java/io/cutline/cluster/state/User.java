@@ -14,9 +14,7 @@ import java.util.TreeSet;
  * @param rights its own, apart from those of its roles
  */
 public record User(
-        String verifier,
-        Rights rights,
-        @Added(tag = 0, since = 1) Set<String> roles) {
+        String verifier, Rights rights, @Added(tag = 0) Set<String> roles) {
     public User {
         roles = Collections.unmodifiableSet(new TreeSet<>(roles));
     }

@@ -22,13 +22,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.Map;
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-import java.util.concurrent.Future;
-=======
 import java.util.Optional;
-import java.util.concurrent.Future;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,56 +73,27 @@ public final class HttpProtocol implements Protocol {
 
     @Override
     public void serve(Client client) {
+        Trail trail = new Trail(audit, client);
         boolean goesOn = true;
         while (goesOn) {
-            goesOn = serve(client, (HttpRequest) client.receive(Client.FOREVER)) && !client.makesWay();
+            goesOn = serve(client, (HttpRequest) client.receive(Client.FOREVER), trail) && !client.makesWay();
         }
-<<<<<<< HEAD
     }
 
-    private boolean serve(Client client, HttpRequest head) {
+    private boolean serve(Client client, HttpRequest head, Trail trail) {
         Budget.Share memory = budget.newShare();
         try (Body body = new Body(client, head, memory)) {
-            boolean open = exchange(client, head, body, memory) && body.isSkippable();
+            boolean open = exchange(client, head, body, memory, trail) && body.isSkippable();
             // It is charged no longer, and the rest of a body that was refused may be slow to come.
             head.setUri("").headers().clear();
             return open;
         } finally {
             ReferenceCountUtil.release(head);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        boolean open = true;
-        while (open) {
-            HttpRequest head = (HttpRequest) client.receive(Client.FOREVER);
-            Budget.Share memory = budget.newShare();
-            try (Body body = new Body(client, head, memory)) {
-                open = exchange(client, head, body, memory, loginDeadline) && body.isSkippable();
-            } finally {
-                ReferenceCountUtil.release(head);
-            }
-=======
-        Trail trail = new Trail(audit, client);
-        boolean open = true;
-        while (open) {
-            HttpRequest head = (HttpRequest) client.receive(Client.FOREVER);
-            Budget.Share memory = budget.newShare();
-            try (Body body = new Body(client, head, memory)) {
-                open = exchange(client, head, body, memory, trail, loginDeadline) && body.isSkippable();
-            } finally {
-                ReferenceCountUtil.release(head);
-            }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
     /** Answers one request, and says whether the connection can take another. */
-<<<<<<< HEAD
-    private boolean exchange(Client client, HttpRequest head, Body body, Budget.Share memory) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private boolean exchange(Client client, HttpRequest head, Body body, Budget.Share memory, Future<?> loginDeadline) {
-=======
-    private boolean exchange(
-            Client client, HttpRequest head, Body body, Budget.Share memory, Trail trail, Future<?> loginDeadline) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    private boolean exchange(Client client, HttpRequest head, Body body, Budget.Share memory, Trail trail) {
         Timer.Sample sample = Timer.start(meters);
         Response response = new Response(client, head, memory);
         String routeName = "none";
@@ -136,58 +101,36 @@ public final class HttpProtocol implements Protocol {
         try (memory) {
             Target target = target(head);
             pretty = !target.query().getOrDefault("pretty", "false").equals("false");
-<<<<<<< HEAD
-            SameOrigin.require(head);
-            Caller caller = authenticator.admit(head.headers(), client);
-            client.loggedIn();
-            Router.Route route = router.find(head.method().name(), target.segments());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            SameOrigin.require(head);
-            Caller caller = authenticator.admit(head.headers());
-            loginDeadline.cancel(false);
-            Router.Route route = router.find(head.method().name(), target.segments());
-=======
             Optional<Router.Route> open = router.findForStrangers(head.method().name(), target.segments());
             Caller caller = STRANGER;
             if (open.isEmpty()) {
                 caller = trail.admit(authenticator, head, target);
-                loginDeadline.cancel(false);
+                client.loggedIn();
             }
             Router.Route route = open.orElseGet(() -> router.find(head.method().name(), target.segments()));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             routeName = route.method() + " " + route.pattern();
 
             Map<String, String> params = route.bind(target);
             route.guard().check(caller, params);
-<<<<<<< HEAD
             if (route.sheddable()) {
                 client.requireTimely();
             }
-            long headBytes = Inboxes.weight(head);
-            if (headBytes > FREE_HEAD_BYTES) {
-                memory.grow(headBytes);
+            byte[] content = new byte[0];
+            // A stranger gets none of the memory for requests.
+            if (open.isEmpty()) {
+                content = readCharged(head, body, memory);
+                // The body came as slowly as its sender liked, and the user may have changed meanwhile.
+                caller = trail.admit(authenticator, head, target);
+                route.guard().check(caller, params);
             }
-            byte[] bytes = body.readWhole();
-            // The body came as slowly as its sender liked, and the user may have changed meanwhile.
-            caller = authenticator.admit(head.headers(), client);
-            route.guard().check(caller, params);
-            Request request = new Request(params, bytes, memory, client, caller, wantsPage(head));
+            Request request = new Request(params, content, memory, client, caller, wantsPage(head));
             if (route.method().equals("DELETE")) {
                 request.requireNoBody();
             }
-            response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            Request request = new Request(params, body.readWhole(), memory, client, caller, wantsPage(head));
-            response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
-=======
-            // A stranger gets none of the memory for bodies.
-            byte[] content = open.isEmpty() ? body.readWhole() : new byte[0];
-            Request request = new Request(params, content, memory, client, caller, wantsPage(head));
             Reply reply = route.audited()
                     ? Trail.change(route.endpoint(), request)
                     : route.endpoint().answer(request);
             response.send(reply, pretty, HttpUtil.isKeepAlive(head) && body.isSkippable());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         } catch (ClientGone gone) {
             throw gone;
         } catch (RuntimeException | StackOverflowError e) {
@@ -203,6 +146,14 @@ public final class HttpProtocol implements Protocol {
         sample.stop(meters.timer(
                 "cutline.http.requests", "route", routeName, "status", Integer.toString(response.status())));
         return response.keepsAlive();
+    }
+
+    private static byte[] readCharged(HttpRequest head, Body body, Budget.Share memory) {
+        long headBytes = Inboxes.weight(head);
+        if (headBytes > FREE_HEAD_BYTES) {
+            memory.grow(headBytes);
+        }
+        return body.readWhole();
     }
 
     /** Not {@code text/html}, which Java's own HttpURLConnection asks for unless it is told otherwise. */

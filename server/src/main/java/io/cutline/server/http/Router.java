@@ -35,13 +35,8 @@ public final class Router {
             Endpoint endpoint,
             List<String> params,
             Guard guard,
-<<<<<<< HEAD
-            boolean sheddable) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            String method, String pattern, List<String> segments, Endpoint endpoint, List<String> params, Guard guard) {
-=======
+            boolean sheddable,
             boolean audited) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         boolean matches(List<String> path) {
             return path.size() == segments.size()
                     && IntStream.range(0, path.size())
@@ -79,35 +74,19 @@ public final class Router {
 
     private final List<Route> routes;
     private final Guard guard;
-<<<<<<< HEAD
     private final boolean sheddable;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
     private final boolean audits;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 
     /** What is added here is for admins of the cluster only, so that a forgotten check shuts a door. */
     public Router() {
-<<<<<<< HEAD
-        this(new ArrayList<>(), (caller, _) -> caller.require(Right.ADMIN, Rights.EVERY_INDEX), false);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        this(new ArrayList<>(), (caller, _) -> caller.require(Right.ADMIN, Rights.EVERY_INDEX));
-=======
-        this(new ArrayList<>(), (caller, _) -> caller.require(Right.ADMIN, Rights.EVERY_INDEX), true);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        this(new ArrayList<>(), (caller, _) -> caller.require(Right.ADMIN, Rights.EVERY_INDEX), false, true);
     }
 
-<<<<<<< HEAD
-    private Router(List<Route> routes, Guard guard, boolean sheddable) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private Router(List<Route> routes, Guard guard) {
-=======
-    private Router(List<Route> routes, Guard guard, boolean audits) {
-        this.audits = audits;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    private Router(List<Route> routes, Guard guard, boolean sheddable, boolean audits) {
         this.routes = routes;
         this.guard = guard;
         this.sheddable = sheddable;
+        this.audits = audits;
     }
 
     /** The same table, for adding routes that need a right on their {@code {index}}, or on every index if they name none. */
@@ -115,39 +94,28 @@ public final class Router {
         return new Router(
                 routes,
                 (caller, params) -> caller.require(right, params.getOrDefault("{index}", Rights.EVERY_INDEX)),
-<<<<<<< HEAD
-                sheddable);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                routes, (caller, params) -> caller.require(right, params.getOrDefault("{index}", Rights.EVERY_INDEX)));
-=======
+                sheddable,
                 right == Right.ADMIN);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     /** The same table, for adding routes that tell no secret, or that look at {@link Request#caller} themselves. */
     public Router forAnyUser() {
-<<<<<<< HEAD
-        return new Router(routes, (_, _) -> {}, sheddable);
+        return new Router(routes, (_, _) -> {}, sheddable, false);
     }
 
     /** The same table, for adding routes whose requests are refused unread if they are overdue, so that others get through. */
     public Router shedding() {
-        return new Router(routes, guard, true);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return new Router(routes, (_, _) -> {});
-=======
-        return new Router(routes, (_, _) -> {}, false);
+        return new Router(routes, guard, true, audits);
     }
 
     /** The same table, for adding routes whose changes go in the audit log. Those for admins do so anyway. */
     public Router audited() {
-        return new Router(routes, guard, true);
+        return new Router(routes, guard, sheddable, true);
     }
 
     /** The same table, for adding routes that need no login, and so tell and change nothing. */
     public Router forStrangers() {
-        return new Router(routes, NO_LOGIN, false);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        return new Router(routes, NO_LOGIN, sheddable, false);
     }
 
     /**
@@ -158,19 +126,14 @@ public final class Router {
     public void add(String methods, String pattern, Endpoint endpoint, String... params) {
         for (String method : methods.replace("GET", "GET HEAD").split(" ")) {
             routes.add(new Route(
-<<<<<<< HEAD
-                    method, pattern, Target.parse(pattern).segments(), endpoint, List.of(params), guard, sheddable));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            routes.add(new Route(method, pattern, Target.parse(pattern).segments(), endpoint, List.of(params), guard));
-=======
                     method,
                     pattern,
                     Target.parse(pattern).segments(),
                     endpoint,
                     List.of(params),
                     guard,
+                    sheddable,
                     audits && !method.equals("GET") && !method.equals("HEAD")));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 

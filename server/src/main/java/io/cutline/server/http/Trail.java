@@ -41,7 +41,7 @@ final class Trail {
         Caller caller;
         try {
             SameOrigin.require(head);
-            caller = authenticator.admit(head.headers());
+            caller = authenticator.admit(head.headers(), client);
         } catch (Users.Refusal refusal) {
             refusal.logTo(log, PROTOCOL, client.address());
             throw refusal;

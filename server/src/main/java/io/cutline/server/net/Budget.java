@@ -114,15 +114,11 @@ public final class Budget {
         public void send(Client to, Object message) {
             long bytes =
                     message instanceof ByteBufHolder piece ? piece.content().readableBytes() : 0;
-<<<<<<< HEAD
-            // Some is earned in advance, since a socket takes its bytes in bursts of over a megabyte.
-            waitedNanos = Math.max(-SLOW_NANOS, waitedNanos - FORGIVEN_NANOS_PER_BYTE * bytes);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
             // A slow upload is no reason to drop the reply to writes that have been applied.
-            waitedNanos = replying ? Math.max(0, waitedNanos - FORGIVEN_NANOS_PER_BYTE * bytes) : 0;
+            long owedNanos = replying ? waitedNanos : 0;
             replying = true;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+            // Some is earned in advance, since a socket takes its bytes in bursts of over a megabyte.
+            waitedNanos = Math.max(-SLOW_NANOS, owedNanos - FORGIVEN_NANOS_PER_BYTE * bytes);
             boolean waits = to.isSending() && startWaiting(to::drop);
             try {
                 to.send(message);

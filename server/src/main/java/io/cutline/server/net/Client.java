@@ -68,18 +68,14 @@ public final class Client {
     /** @param visit present if the client has yet to log in */
     Client(SocketChannel channel, Door door, Optional<Strangers.Visit> visit, Lobby lobby, Protocol protocol) {
         this.channel = channel;
-<<<<<<< HEAD
         this.door = door;
         this.lobby = lobby;
         this.protocol = protocol;
         this.visit = visit;
         inboxes = visit.isPresent() ? door.ofStrangers() : door.ofUsers();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
         address = Optional.ofNullable(channel.remoteAddress())
                 .map(NetUtil::toSocketAddressString)
                 .orElse("");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         channelWriter = new ChannelWriter(channel);
         lastWrite = channel.newSucceededFuture();
         channel.pipeline().addLast(new Receiver());
@@ -113,18 +109,16 @@ public final class Client {
         lastWrite = channelWriter.send(message);
     }
 
-<<<<<<< HEAD
     /** Waits until the last message has left. */
     public void awaitSent() {
         if (!awaitLastWrite()) {
             throw new ClientGone();
         }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
     /** Where it connects from. */
     public String address() {
         return address;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     public boolean isEncrypted() {

@@ -41,17 +41,9 @@ public final class BulkEndpoint {
     }
 
     public void addTo(Router router) {
-<<<<<<< HEAD
         Router writers = router.forAnyUser().shedding();
         writers.add("POST PUT", "/_bulk", this::bulk, "refresh");
         writers.add("POST PUT", "/{index}/_bulk", this::bulk, "refresh");
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        router.forAnyUser().add("POST PUT", "/_bulk", this::bulk, "refresh");
-        router.forAnyUser().add("POST PUT", "/{index}/_bulk", this::bulk, "refresh");
-=======
-        router.forAnyUser().add("POST PUT", "/_bulk", this::bulk, "refresh", "routing");
-        router.forAnyUser().add("POST PUT", "/{index}/_bulk", this::bulk, "refresh", "routing");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     Reply bulk(Request request) {
@@ -73,19 +65,9 @@ public final class BulkEndpoint {
                 case BulkItem.Invalid _ -> anyInvalid = true;
             }
         }
-<<<<<<< HEAD
         // Not sooner: on a busy node hundreds of bulks could find room at once, before any of them is under way.
         room.ask();
-        parts.forEach((name, part) -> part.send(name, request.caller(), room));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        // On a busy node hundreds of bulks can find room at once, before any of them is under way.
-        judgedBy.ifPresent(documents::requireRoom);
-        parts.forEach((name, part) -> part.send(name, request.caller()));
-=======
-        // On a busy node hundreds of bulks can find room at once, before any of them is under way.
-        judgedBy.ifPresent(documents::requireRoom);
-        parts.values().stream().distinct().forEach(part -> part.send(request));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        parts.values().stream().distinct().forEach(part -> part.send(request, room));
         parts.values().forEach(part -> part.results.join());
         List<IndexInfo> written =
                 parts.values().stream().flatMap(part -> part.index.stream()).toList();
@@ -113,24 +95,23 @@ public final class BulkEndpoint {
         });
     }
 
-<<<<<<< HEAD
     /** Most bulks of a flood are refused, and parsing them would take much of the cores from those that are not. */
     private void refuseUnparsed(Request request) {
         BulkRoom room = new BulkRoom(documents);
         if (BulkParser.skim(request.body(), request.segment("index"), room::count)) {
             room.ask();
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+        }
+    }
+
     /** An index and its aliases share a part, so that the writes to one document stay in order. */
     private Part partFor(Request request, String name, Map<UUID, Part> byIndex) {
-        Part part = new Part();
+        Part part = new Part(name);
         try {
             part.index = Optional.of(targets.resolve(request, name));
             return byIndex.computeIfAbsent(part.index.get().uuid(), _ -> part);
         } catch (CutlineException | CompletionException e) {
             part.unresolved = e;
             return part;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
@@ -165,6 +146,9 @@ public final class BulkEndpoint {
 
     /** The writes of one request to one index. A failure here is each write's own, and never the request's. */
     private final class Part {
+        /** The first by which the request called the index. */
+        private final String name;
+
         private final List<Write> writes = new ArrayList<>();
         private Optional<IndexInfo> index = Optional.empty();
         private CompletableFuture<List<WriteResult>> results;
@@ -173,28 +157,17 @@ public final class BulkEndpoint {
 
         private int reported;
 
-<<<<<<< HEAD
-        void send(String name, Caller caller, BulkRoom room) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        void send(String name, Caller caller) {
-=======
-        void send(Request request) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+        Part(String name) {
+            this.name = name;
+        }
+
+        void send(Request request, BulkRoom room) {
             try {
-<<<<<<< HEAD
-                caller.require(Right.WRITE, name);
+                IndexInfo resolved = index.orElseThrow(() -> unresolved);
                 room.require(name);
-                index = Optional.of(documents.resolve(name).join());
+                index = Optional.of(targets.withNewFields(request, resolved, writes));
                 results =
                         documents.write(index.get(), writes, room.shareOf(name)).exceptionally(this::allFailed);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                caller.require(Right.WRITE, name);
-                index = Optional.of(documents.resolve(name).join());
-                results = documents.write(index.get(), writes).exceptionally(this::allFailed);
-=======
-                index = Optional.of(targets.withNewFields(request, index.orElseThrow(() -> unresolved), writes));
-                results = documents.write(index.get(), writes).exceptionally(this::allFailed);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             } catch (CutlineException | CompletionException e) {
                 results = CompletableFuture.completedFuture(allFailed(e));
             }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -28,7 +29,6 @@ final class BulkParser {
     /** Roughly what the objects for an item and its result weigh. */
     private static final int ITEM_OVERHEAD_BYTES = 256;
 
-<<<<<<< HEAD
     /** A shorter body is parsed about as soon as it is skimmed. */
     private static final int LEAST_SKIMMED_BYTES = 16 << 10;
 
@@ -39,12 +39,6 @@ final class BulkParser {
             StreamReadConstraints.builder().maxStringLength(64 << 10).build();
 
     private final JsonFactory parsers = Json.newParsers().setStreamReadConstraints(SHORT_VALUES);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-    /** Far more than any action needs. Parsing a line takes several times its size. */
-    private static final int MAX_ACTION_BYTES = 64 << 10;
-
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     private final byte[] body;
     private final String defaultIndex;
     private int lineStart;
@@ -65,19 +59,12 @@ final class BulkParser {
         List<BulkItem> items = new ArrayList<>();
         while (parser.nextLine()) {
             if (!parser.lineIsBlank()) {
-<<<<<<< HEAD
                 memory.grow(ITEM_OVERHEAD_BYTES);
                 int start = parser.lineStart;
-                items.add(parser.item());
+                items.add(parser.item(memory::grow));
                 if (items.getLast() instanceof BulkItem.Valid valid) {
                     tally.accept(valid.index(), parser.lineEnd - start);
                 }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                memory.grow(ITEM_OVERHEAD_BYTES);
-                items.add(parser.item());
-=======
-                items.add(parser.item(memory));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
         }
         if (items.isEmpty()) {
@@ -86,7 +73,6 @@ final class BulkParser {
         return items;
     }
 
-<<<<<<< HEAD
     /**
      * Tells the tally what {@link #parse} would, but parses only the action lines whose {@link ActionShape} differs from the one
      * before, and keeps nothing. An item that is wrong in its id or its source may be told too.
@@ -103,25 +89,10 @@ final class BulkParser {
             if (lineIsBlank()) {
                 more = nextLine();
                 continue;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    /** The index of the first item, at the cost of that item alone. Empty if it is faulty. */
-    static Optional<String> firstIndex(byte[] body, String defaultIndex) {
-        BulkParser parser = new BulkParser(body, defaultIndex);
-        while (parser.nextLine()) {
-            if (!parser.lineIsBlank()) {
-                return parser.item() instanceof BulkItem.Valid valid ? Optional.of(valid.index()) : Optional.empty();
-=======
-    /** The index of the first item, at the cost of its action line alone. Empty if that is faulty. */
-    static Optional<String> firstIndex(byte[] body, String defaultIndex) {
-        BulkParser parser = new BulkParser(body, defaultIndex);
-        while (parser.nextLine()) {
-            if (!parser.lineIsBlank()) {
-                return parser.indexOfAction();
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
             int start = lineStart;
             int end = lineEnd;
-            if (end - start > ActionShape.MOST_BYTES || !(item() instanceof BulkItem.Valid first)) {
+            if (end - start > ActionShape.MOST_BYTES || !(item(_ -> {}) instanceof BulkItem.Valid first)) {
                 return false;
             }
             tally.accept(first.index(), lineEnd - start);
@@ -145,51 +116,17 @@ final class BulkParser {
         return false;
     }
 
-<<<<<<< HEAD
-    private BulkItem item() {
+    /** @param charge is told the size of the copy that the item keeps of its document */
+    private BulkItem item(IntConsumer charge) {
         try (JsonParser line = parsers.createParser(body, lineStart, lineEnd - lineStart)) {
             String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;
             Action action = Action.labelled(label).orElseThrow(this::noAction);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private BulkItem item() {
-        try (JsonParser line = Json.MAPPER.createParser(body, lineStart, lineEnd - lineStart)) {
-            String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;
-            Action action = Action.labelled(label).orElseThrow(this::noAction);
-=======
-    private Optional<String> indexOfAction() {
-        try (JsonParser line = actionLine()) {
-            action(line);
-            Header header = new Header(defaultIndex);
-            header.read(line);
-            return Optional.of(header.index);
-        } catch (IOException | CutlineException _) {
-            return Optional.empty();
-        }
-    }
-
-    private BulkItem item(Budget.Share memory) {
-        try (JsonParser line = actionLine()) {
-            Action action = action(line);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             boolean hasSource = action != Action.DELETE && nextLine();
-            // The item keeps a copy of its document.
-            memory.grow(ITEM_OVERHEAD_BYTES + (hasSource ? lineEnd - lineStart : 0));
+            charge.accept(hasSource ? lineEnd - lineStart : 0);
             return item(action, line, hasSource ? lineBytes() : new byte[0]);
         } catch (IOException _) {
             throw noAction();
         }
-    }
-
-    private JsonParser actionLine() throws IOException {
-        if (lineEnd - lineStart > MAX_ACTION_BYTES) {
-            throw noAction();
-        }
-        return Json.MAPPER.createParser(body, lineStart, lineEnd - lineStart);
-    }
-
-    private Action action(JsonParser line) throws IOException {
-        String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;
-        return Action.labelled(label).orElseThrow(this::noAction);
     }
 
     private BulkItem item(Action action, JsonParser line, byte[] source) {
@@ -286,8 +223,6 @@ final class BulkParser {
                     conditions = new HashMap<>(conditions);
                     conditions.put(key, value);
                 }
-                // An id is unique in its index, and alone decides the shard.
-                case "routing" -> {}
                 // There is only one type, and an update is atomic in its shard, so it has no conflict to retry.
                 case "_type", "retry_on_conflict" -> {}
                 default -> throw ErrorCode.BAD_REQUEST.error("[", key, "] is not supported in an action");

@@ -21,14 +21,18 @@ final class BulkRoom {
     private final Documents documents;
     private final Map<String, Integer> bytesByIndex = new HashMap<>();
     private final Map<String, CutlineException> refusals = new HashMap<>();
+
+    /** The index behind each name that the bulk uses. */
+    private final Map<String, String> indexByName = new HashMap<>();
+
     private int allBytes;
 
     BulkRoom(Documents documents) {
         this.documents = documents;
     }
 
-    void count(String index, int bytes) {
-        bytesByIndex.merge(index, bytes, Integer::sum);
+    void count(String name, int bytes) {
+        bytesByIndex.merge(indexByName.computeIfAbsent(name, documents::likelyTarget), bytes, Integer::sum);
         allBytes += bytes;
     }
 
@@ -44,7 +48,7 @@ final class BulkRoom {
                 askFor(index);
             }
         });
-        if (refusals.keySet().stream().mapToDouble(this::shareOf).sum() >= 1 - TRIFLE) {
+        if (refusals.keySet().stream().mapToDouble(this::shareOfIndex).sum() >= 1 - TRIFLE) {
             throw refusals.values().iterator().next();
         }
     }
@@ -57,14 +61,19 @@ final class BulkRoom {
         }
     }
 
-    /** Throws OVERLOADED if this index had no room. */
-    void require(String index) {
+    /** Throws OVERLOADED if the index behind this name had no room. */
+    void require(String name) {
+        String index = indexByName.get(name);
         if (refusals.containsKey(index)) {
             throw refusals.get(index);
         }
     }
 
-    double shareOf(String index) {
+    double shareOf(String name) {
+        return shareOfIndex(indexByName.get(name));
+    }
+
+    private double shareOfIndex(String index) {
         return (double) bytesByIndex.get(index) / allBytes;
     }
 }

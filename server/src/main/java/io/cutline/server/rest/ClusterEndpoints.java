@@ -9,7 +9,6 @@ import io.cutline.cluster.state.Health.ReplicaState;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.server.Build;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -76,7 +75,6 @@ public final class ClusterEndpoints {
                 .put("distribution", "cutline")
                 .put("cutline_version", Build.VERSION)
                 .put("wire_version", NettyTransport.WIRE_VERSION)
-                .put("wire_level", WireLevel.CURRENT)
                 .put("format_version", CheckedFile.FORMAT_VERSION)
                 .put("number", REST_DIALECT)
                 .put("build_type", "source")
@@ -99,7 +97,6 @@ public final class ClusterEndpoints {
                 .put("cluster_name", CLUSTER_NAME)
                 .put("status", health.status().name().toLowerCase(Locale.ROOT))
                 .put("timed_out", timedOut)
-                .put("wire_level", health.state().level())
                 .put("joined", health.state().nodes().containsKey(nodeName))
                 .put("number_of_nodes", health.answering().size())
                 .put(

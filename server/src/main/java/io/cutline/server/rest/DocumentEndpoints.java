@@ -1,11 +1,7 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import com.fasterxml.jackson.databind.JsonNode;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.state.Admin;
@@ -39,10 +35,7 @@ public final class DocumentEndpoints {
     private static final int PIECE_BYTES = 16 << 10;
 
     private static final String REFRESH = "refresh";
-    /** It is accepted and changes nothing: an id is unique in its index, and alone decides the shard. */
-    private static final String ROUTING = "routing";
-
-    private static final String[] READ_PARAMS = {REFRESH, ROUTING, "realtime", "preference"};
+    private static final String[] READ_PARAMS = {REFRESH, "realtime", "preference"};
 
     private static final int MAX_GETS = 10_000;
 
@@ -62,22 +55,10 @@ public final class DocumentEndpoints {
     }
 
     public void addTo(Router router) {
-<<<<<<< HEAD
         Router writers = router.needing(Right.WRITE).shedding();
-        writers.add("PUT POST", "/{index}/_doc/{id}", this::index, REFRESH, IF_SEQ_NO, IF_TERM, "op_type");
-        writers.add("POST", "/{index}/_doc", this::index, REFRESH, "op_type");
-        writers.add("PUT POST", "/{index}/_create/{id}", request -> write(Action.CREATE, request), REFRESH);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        Router writers = router.needing(Right.WRITE);
-        writers.add("PUT POST", "/{index}/_doc/{id}", this::index, REFRESH, IF_SEQ_NO, IF_TERM, "op_type");
-        writers.add("POST", "/{index}/_doc", this::index, REFRESH, "op_type");
-        writers.add("PUT POST", "/{index}/_create/{id}", request -> write(Action.CREATE, request), REFRESH);
-=======
-        Router writers = router.needing(Right.WRITE);
         writers.add("PUT POST", "/{index}/_doc/{id}", this::index, writeParams("op_type"));
         writers.add("POST", "/{index}/_doc", this::index, writeParams("op_type"));
         writers.add("PUT POST", "/{index}/_create/{id}", request -> write(Action.CREATE, request), writeParams());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         writers.add(
                 "POST",
                 "/{index}/_update/{id}",
@@ -95,12 +76,7 @@ public final class DocumentEndpoints {
     private static String[] writeParams(String... more) {
         List<String> params = new ArrayList<>(List.of(more));
         params.addAll(List.of(
-                REFRESH,
-                ROUTING,
-                Conditions.IF_SEQ_NO,
-                Conditions.IF_TERM,
-                Conditions.VERSION,
-                Conditions.VERSION_TYPE));
+                REFRESH, Conditions.IF_SEQ_NO, Conditions.IF_TERM, Conditions.VERSION, Conditions.VERSION_TYPE));
         return params.toArray(String[]::new);
     }
 
@@ -134,42 +110,6 @@ public final class DocumentEndpoints {
 
     private Reply get(Request request) {
         String id = Action.checkedId(request.segment("id"));
-<<<<<<< HEAD
-        IndexInfo index = documents.resolve(request.segment("index")).join();
-        // A wide document arrives in a message, and is copied out of that.
-        Lookup lookup = documents
-                .get(index, id, bytes -> request.memory().growAtMost(2L * bytes))
-                .join();
-        boolean found = lookup instanceof Lookup.Found;
-        return new Reply.Streamed(found ? 200 : 404, json -> {
-            json.writeStartObject();
-            WriteJson.identity(json, index, id);
-            json.writeBooleanField("found", found);
-            switch (lookup) {
-                case Lookup.Found(Version version, byte[] source) -> {
-                    WriteJson.version(json, version);
-                    json.writeFieldName("_source");
-                    writeSource(json, source);
-                }
-                case Lookup.Deleted(Version version) -> WriteJson.version(json, version);
-                case Lookup.Missing _ -> {}
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        IndexInfo index = documents.resolve(request.segment("index")).join();
-        Lookup lookup = documents.get(index, id).join();
-        boolean found = lookup instanceof Lookup.Found;
-        return new Reply.Streamed(found ? 200 : 404, json -> {
-            json.writeStartObject();
-            WriteJson.identity(json, index, id);
-            json.writeBooleanField("found", found);
-            switch (lookup) {
-                case Lookup.Found(Version version, byte[] source) -> {
-                    WriteJson.version(json, version);
-                    json.writeFieldName("_source");
-                    json.writeRawValue(new String(source, StandardCharsets.UTF_8).strip());
-                }
-                case Lookup.Deleted(Version version) -> WriteJson.version(json, version);
-                case Lookup.Missing _ -> {}
-=======
         IndexInfo index = readable(request, request.segment("index"));
         Lookup lookup = lookUp(request, index, id).join();
         return new Reply.Streamed(lookup instanceof Lookup.Found ? 200 : 404, json -> write(json, index, id, lookup));
@@ -186,8 +126,7 @@ public final class DocumentEndpoints {
         // It arrives in a message, and is copied out of that.
         return documents.get(index, id, bytes -> {
             synchronized (request.memory()) {
-                request.memory().grow(2L * bytes);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                request.memory().growAtMost(2L * bytes);
             }
         });
     }
@@ -223,15 +162,12 @@ public final class DocumentEndpoints {
         });
     }
 
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
     private static List<Wanted> wanted(Request request) {
         ObjectNode body = request.json();
         Json.allowOnly(body, "an _mget", "docs", "ids");
         List<Wanted> wanted = new ArrayList<>();
         for (JsonNode doc : body.path("docs")) {
-            Json.allowOnly(Json.asObject(doc, "each of docs"), "each of docs", "_index", "_id", ROUTING);
+            Json.allowOnly(Json.asObject(doc, "each of docs"), "each of docs", "_index", "_id");
             wanted.add(wanted(doc.path("_index").asText(request.segment("index")), doc.path("_id")));
         }
         body.path("ids").forEach(id -> wanted.add(wanted(request.segment("index"), id)));
@@ -272,7 +208,6 @@ public final class DocumentEndpoints {
         json.writeEndObject();
     }
 
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     /** In pieces, since the whole as a string would take up to twice its size again. */
     private static void writeSource(JsonGenerator json, byte[] source) throws IOException {
         int from = 0;

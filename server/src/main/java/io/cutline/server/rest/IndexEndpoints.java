@@ -98,24 +98,15 @@ public final class IndexEndpoints {
     }
 
     private Reply putSettings(Request request) {
-<<<<<<< HEAD
-        IndexInfo index = documents.describe(request.segment("index")).join();
+        IndexInfo index = named(request, Right.ADMIN);
+        OptionalLong keepDeletes = SettingsJson.keepDeletesMillis(request.json());
         // Forcing allows fewer than two replicas, which saves their disk and CPU. That was not measured. It is off
         // because one lost disk can then lose acknowledged writes. Use it for an index that can be loaded again. No
         // entry is about it: journal/learners.md covers changing the number of replicas.
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        IndexInfo index = documents.describe(request.segment("index")).join();
-=======
-        IndexInfo index = named(request, Right.ADMIN);
-        OptionalLong keepDeletes = SettingsJson.keepDeletesMillis(request.json());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         boolean forced = request.param("force").orElse("").equals("true");
-        SettingsJson.Change change = SettingsJson.change(request.json(), index);
-        change.replicas()
+        SettingsJson.changedReplicas(request.json(), index)
                 .ifPresent(replicas ->
                         admin.setReplicas(index.name(), replicas, forced).join());
-        change.groups()
-                .ifPresent(groups -> admin.setGroups(index.name(), groups).join());
         keepDeletes.ifPresent(millis -> admin.keepDeletes(index.name(), millis).join());
         return Reply.acknowledged();
     }

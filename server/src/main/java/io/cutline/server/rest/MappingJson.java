@@ -60,8 +60,7 @@ final class MappingJson {
             "_source", List.of("{}", "{\"enabled\":true}"),
             "_routing", List.of("{}", "{\"required\":false}"));
 
-    private static final Set<String> USUAL_FORMATS =
-            Set.of("strict_date_optional_time", "strict_date_optional_time||epoch_millis");
+    private static final String USUAL_FORMAT = "strict_date_optional_time||epoch_millis";
 
     private final Mapping existing;
     private final List<Mapping.Field> fields = new ArrayList<>();
@@ -120,9 +119,11 @@ final class MappingJson {
         FieldType type = type(name, definition.path("type").asText());
         Map<FieldOption, String> options = new EnumMap<>(FieldOption.class);
         options.putAll(inherited);
-        boolean coerced =
-                existing.field(name).map(known -> known.has(FieldOption.COERCE)).orElse(true);
-        set(options, FieldOption.COERCE, definition.has("coerce") ? flag(definition, "coerce", name) : coerced);
+        for (FieldOption option : List.of(FieldOption.COERCE, FieldOption.COERCE_WITH_LOSS)) {
+            boolean unsaid =
+                    existing.field(name).map(known -> known.has(option)).orElse(option == FieldOption.COERCE);
+            set(options, option, definition.has("coerce") ? flag(definition, "coerce", name) : unsaid);
+        }
         definition.fieldNames().forEachRemaining(key -> addOption(name, type, definition, key, options));
         if (type == FieldType.SCALED_FLOAT && !options.containsKey(FieldOption.SCALING_FACTOR)) {
             throw ErrorCode.BAD_DOCUMENT.error("field [", name, "] needs a scaling_factor");
@@ -166,7 +167,7 @@ final class MappingJson {
             }
             case "format" -> {
                 fits = (type == FieldType.DATE || type == FieldType.DATE_NANOS) && text.length() <= LONGEST_OPTION;
-                if (!USUAL_FORMATS.contains(text)) {
+                if (!USUAL_FORMAT.equals(text)) {
                     options.put(FieldOption.FORMAT, text);
                 }
             }
@@ -257,6 +258,7 @@ final class MappingJson {
         field.options().forEach((option, value) -> {
             switch (option) {
                 case COERCE, SUB_FIELD -> {}
+                case COERCE_WITH_LOSS -> node.put("coerce", true);
                 case ARRAY -> node.putObject("meta").put("array", "true");
                 case IGNORE_MALFORMED -> node.put(name(option), true);
                 case FORMAT -> node.put(name(option), value);

@@ -76,7 +76,6 @@ final class ResultJson {
         }
         for (int row = 0; row < batch.rows(); row++) {
             json.writeStartArray();
-<<<<<<< HEAD
             for (int i = 0; i < columns.length; i++) {
                 if (columns[i].isNull(row)) {
                     json.writeNull();
@@ -86,17 +85,6 @@ final class ResultJson {
                 } else {
                     value(json, columns[i], row, zone);
                 }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-            for (Vector column : columns) {
-                if (column.isNull(row)) {
-                    json.writeNull();
-                } else {
-                    value(json, column, row, zone);
-                }
-=======
-            for (Vector column : columns) {
-                value(json, column, row, zone);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             }
             json.writeEndArray();
         }
@@ -114,11 +102,6 @@ final class ResultJson {
                 switch (objects.values()[row]) {
                     case String text when objects.type() == Type.JSON -> json.writeRawValue(text);
                     case String text -> json.writeString(text);
-<<<<<<< HEAD
-                    case BigDecimal number -> json.writeNumber(TextFormat.format(Type.NUMERIC, number));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                    case BigDecimal number -> json.writeNumber(number.toPlainString());
-=======
                     case Float number -> json.writeNumber(number);
                     case SqlArray array -> {
                         json.writeStartArray();
@@ -127,8 +110,7 @@ final class ResultJson {
                         }
                         json.writeEndArray();
                     }
-                    case BigDecimal number -> json.writeNumber(number.toPlainString());
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                    case BigDecimal number -> json.writeNumber(TextFormat.format(Type.NUMERIC, number));
                     case Object other -> json.writeString(TextFormat.format(objects.type(), other));
                 }
             }

@@ -34,7 +34,7 @@ final class SettingsJson {
                     + "|analysis\\.(?!analyzer\\.default).+");
 
     /** No setting's is as long. A key is copied into each key below it. */
-    private static final int MAX_KEY_LENGTH = 64;
+    private static final int MAX_KEY_LENGTH = 128;
 
     private SettingsJson() {}
 
@@ -51,22 +51,23 @@ final class SettingsJson {
         return flat;
     }
 
-    /** What a change of settings asks for. */
-    record Change(OptionalInt replicas, OptionalInt groups) {}
-
-    /** The other settings may only be given as they are. */
-    static Change change(ObjectNode body, IndexInfo index) {
+    /** The number of replicas that a change asks for. The settings that are fixed may only be given as they are. */
+    static OptionalInt changedReplicas(ObjectNode body, IndexInfo index) {
         ObjectNode flat = flat(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
         IndexSettings now = index.settings();
+        if (flat.hasNonNull(GROUPS)
+                && groups(flat) != now.groups()
+                && groups(flat) != index.groups().size()) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    GROUPS,
+                    " cannot be changed, since groups do not split or merge. Create an index with the number that you want,",
+                    " and copy the documents to it");
+        }
         requireUnchanged(flat, SHARDS, now.shards());
         requireUnchanged(flat, MAX_TERMS, now.maxTermsCount());
-        // Checks both before either is changed.
-        IndexSettings asked =
-                now.withGroups(groups(flat)).withReplicas(integer(flat, REPLICAS, IndexSettings.DEFAULT.replicas()));
-        index.requireNoMerge(asked.groups());
-        return new Change(
-                flat.has(REPLICAS) ? OptionalInt.of(asked.replicas()) : OptionalInt.empty(),
-                flat.has(GROUPS) ? OptionalInt.of(asked.groups()) : OptionalInt.empty());
+        return flat.has(REPLICAS)
+                ? OptionalInt.of(integer(flat, REPLICAS, IndexSettings.DEFAULT.replicas()))
+                : OptionalInt.empty();
     }
 
     /** Empty if the settings do not name {@code gc_deletes}, and 0 if they unset it. */

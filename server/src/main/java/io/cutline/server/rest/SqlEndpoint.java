@@ -67,8 +67,11 @@ public final class SqlEndpoint {
         if (body.hasNonNull("params") && !body.get("params").isArray()) {
             throw ErrorCode.BAD_REQUEST.error("\"params\" must be an array");
         }
-        if (body.path("params").valueStream().anyMatch(JsonNode::isContainerNode)) {
-            throw ErrorCode.BAD_REQUEST.error("a parameter must be a string, a number, a boolean or null");
+        if (body.path("params")
+                .valueStream()
+                .anyMatch(param -> param.isObject() || param.valueStream().anyMatch(JsonNode::isContainerNode))) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "a parameter must be a string, a number, a boolean, null, or an array of those");
         }
         for (String key : KEYS) {
             if (!key.equals("params") && body.path(key).isContainerNode()) {
@@ -135,17 +138,13 @@ public final class SqlEndpoint {
             if (result instanceof CopyResult) {
                 throw ErrorCode.UNSUPPORTED.error("COPY needs the PostgreSQL protocol; here, send the query alone");
             }
-<<<<<<< HEAD
+            if (result instanceof CursorCommand) {
+                throw ErrorCode.UNSUPPORTED.error("cursors need the PostgreSQL protocol; here, send the query alone");
+            }
             // explain_cut gains each shard's sequence number, by which an answer can be checked. It is off because that
             // adds a number for every shard to each reply, a cost that was not measured. Ask for it to replay an
             // answer.
             // See journal/benchmark.md.
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-            if (result instanceof CursorCommand) {
-                throw ErrorCode.UNSUPPORTED.error("cursors need the PostgreSQL protocol; here, send the query alone");
-            }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
             ResultJson.write(
                     json,
                     result,
@@ -173,17 +172,6 @@ public final class SqlEndpoint {
 
     /** A parameter is typed as a literal would be, so a string, a null or an array takes its type from where it stands. */
     private static Type literalType(JsonNode param) {
-<<<<<<< HEAD
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        if (param.isContainerNode()) {
-            throw ErrorCode.BAD_REQUEST.error("a parameter must be a string, a number, a boolean or null");
-        }
-=======
-        if (param.isObject() || param.valueStream().anyMatch(JsonNode::isContainerNode)) {
-            throw ErrorCode.BAD_REQUEST.error(
-                    "a parameter must be a string, a number, a boolean, null, or an array of those");
-        }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         if (param.isIntegralNumber() && param.canConvertToLong()) {
             return param.canConvertToInt() ? Type.INTEGER : Type.BIGINT;
         }

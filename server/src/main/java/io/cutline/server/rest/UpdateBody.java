@@ -32,6 +32,7 @@ final class UpdateBody {
         byte[] doc = null;
         byte[] upsert = null;
         boolean docAsUpsert = false;
+        boolean detectNoop = true;
         Set<String> given = new HashSet<>();
         // A character for each byte, so that the parser's offsets are the body's.
         Reader bytes = new InputStreamReader(new ByteArrayInputStream(body), StandardCharsets.ISO_8859_1);
@@ -44,7 +45,10 @@ final class UpdateBody {
                     case "doc" -> doc = slice(parser, body);
                     case "upsert" -> upsert = slice(parser, body);
                     case "doc_as_upsert" -> docAsUpsert = parser.getBooleanValue();
-                    case "detect_noop" -> require(value.isBoolean(), "detect_noop must be true or false");
+                    case "detect_noop" -> {
+                        require(value.isBoolean(), "detect_noop must be true or false");
+                        detectNoop = parser.getBooleanValue();
+                    }
                     case "_source" -> require(value == JsonToken.VALUE_FALSE, "an update cannot return _source");
                     default ->
                         throw ErrorCode.BAD_REQUEST.error(
@@ -62,21 +66,13 @@ final class UpdateBody {
         // off so that an update of a missing document fails. Use it where the update should create that.
         Optional<byte[]> otherwise = Optional.ofNullable(docAsUpsert ? doc : upsert);
         require(otherwise.isEmpty() || expected.isEmpty(), "if_seq_no cannot be used with an upsert");
-        return new Write.Update(id, doc, otherwise, expected);
+        return new Write.Update(id, doc, otherwise, expected, detectNoop);
     }
 
     /** The client's own bytes for the object that the parser is at, so that no number is rounded on the way. */
     private static byte[] slice(JsonParser parser, byte[] body) throws IOException {
         require(parser.isExpectedStartObjectToken(), "doc and upsert must be JSON objects");
-<<<<<<< HEAD
         int start = (int) parser.currentLocation().getCharOffset() - 1;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        int start = (int) parser.currentLocation().getByteOffset() - 1;
-=======
-        int start = (int) parser.currentLocation().getByteOffset() - 1;
-        // Finding duplicates here would keep every key. The shard finds them, and limits their number.
-        parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         parser.skipChildren();
         return Arrays.copyOfRange(body, start, (int) parser.currentLocation().getCharOffset());
     }

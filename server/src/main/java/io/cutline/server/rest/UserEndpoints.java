@@ -39,13 +39,13 @@ public final class UserEndpoints {
         router.add(
                 "DELETE",
                 "/_security/user/{name}",
-                request -> make(new AccessChange.DeleteUser(request.segment("name"))));
+                request -> make(request, new AccessChange.DeleteUser(request.segment("name"))));
         router.add("GET", "/_security/role", _ -> listRoles());
         router.add("PUT POST", "/_security/role/{name}", this::putRole);
         router.add(
                 "DELETE",
                 "/_security/role/{name}",
-                request -> make(new AccessChange.DeleteRole(request.segment("name"))));
+                request -> make(request, new AccessChange.DeleteRole(request.segment("name"))));
         router.forAnyUser()
                 .audited()
                 .add(
@@ -83,87 +83,34 @@ public final class UserEndpoints {
     private Reply putUser(String name, Request request, String... keys) {
         ObjectNode body = request.json();
         Json.allowOnly(body, "a user", keys);
-<<<<<<< HEAD
-        boolean replaces = users.mayExist(changeable(name));
-        admin.putUser(
+        return make(
+                request,
+                new AccessChange.PutUser(
                         name,
-                        Optional.ofNullable(body.get("password")).map(UserEndpoints::verifier),
+                        AccessChange.Expect.ANYTHING,
+                        Optional.ofNullable(body.get("password")).map(this::verifier),
                         Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights),
-                        users.authorOf(request.caller()))
-                .join();
-        if (replaces) {
-            users.awaitKnown();
-        }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        admin.putUser(
-                        changeable(name),
-                        Optional.ofNullable(body.get("password")).map(UserEndpoints::verifier),
-                        Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights))
-                .join();
-=======
-        return make(new AccessChange.PutUser(
-                name,
-                AccessChange.Expect.ANYTHING,
-                Optional.ofNullable(body.get("password")).map(this::verifier),
-                Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights),
-                Optional.ofNullable(body.get("roles")).map(UserEndpoints::roles)));
+                        Optional.ofNullable(body.get("roles")).map(UserEndpoints::roles)));
     }
 
     private Reply putRole(Request request) {
         ObjectNode body = request.json();
         Json.allowOnly(body, "a role", "rights", "limits");
-        return make(new AccessChange.PutRole(
-                request.segment("name"),
-                AccessChange.Expect.ANYTHING,
-                Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights),
-                body.has("limits") ? limits(body.get("limits")) : Map.of()));
+        return make(
+                request,
+                new AccessChange.PutRole(
+                        request.segment("name"),
+                        AccessChange.Expect.ANYTHING,
+                        Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights),
+                        body.has("limits") ? limits(body.get("limits")) : Map.of()));
     }
 
-    private Reply make(AccessChange change) {
-        directory.change(List.of(change));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    private Reply make(Request request, AccessChange change) {
+        directory.change(request.caller(), List.of(change));
         return Reply.acknowledged();
     }
 
-<<<<<<< HEAD
-    private Reply delete(Request request) {
-        String name = changeable(request.segment("name"));
-        if (!users.mayExist(name)) {
-            // This may repeat a deletion that not every node had heard of, which "no such user" would seem to confirm.
-            users.awaitKnown();
-        }
-        admin.deleteUser(name, users.authorOf(request.caller())).join();
-        users.awaitKnown();
-        return Reply.acknowledged();
-    }
-
-    private String changeable(String name) {
-        Users.checkName(name);
-        if (users.isFirst(name)) {
-            throw ErrorCode.BAD_REQUEST.error("[", name, "] is the first user, whom only `cutline security` changes");
-        }
-        return name;
-    }
-
-    private static String verifier(JsonNode password) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private Reply delete(Request request) {
-        admin.deleteUser(changeable(request.segment("name"))).join();
-        return Reply.acknowledged();
-    }
-
-    private String changeable(String name) {
-        Users.checkName(name);
-        if (users.isFirst(name)) {
-            throw ErrorCode.BAD_REQUEST.error("[", name, "] is the first user, whom only `cutline security` changes");
-        }
-        return name;
-    }
-
-    private static String verifier(JsonNode password) {
-=======
     private String verifier(JsonNode password) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         if (!password.isTextual()) {
             throw ErrorCode.BAD_REQUEST.error("a password must be a string");
         }

@@ -13,6 +13,7 @@ final class WriteJson {
     static int status(WriteResult result) {
         return switch (result) {
             case WriteResult.Applied(var effect, var _) -> effect == WriteResult.Effect.CREATED ? 201 : 200;
+            case WriteResult.Unchanged _ -> 200;
             case WriteResult.NothingToDelete _ -> 404;
             case WriteResult.Failed(var code, var _) -> code.httpStatus();
         };
@@ -32,6 +33,10 @@ final class WriteJson {
                             case UPDATED -> "updated";
                             case DELETED -> "deleted";
                         });
+            }
+            case WriteResult.Unchanged(var version) -> {
+                version(json, version);
+                outcome(json, index, "noop");
             }
             case WriteResult.NothingToDelete(var deleted) -> {
                 // Clients insist on these fields. No write has the number -1.

@@ -3,6 +3,7 @@ package io.cutline.server.security;
 import io.cutline.cluster.state.AccessChange;
 import io.cutline.cluster.state.Admin;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
 import io.cutline.sql.Accounts;
 import java.util.List;
 
@@ -18,7 +19,7 @@ public record Directory(Users users, Admin admin) implements Accounts {
     }
 
     @Override
-    public void change(List<AccessChange> changes) {
+    public void change(Caller caller, List<AccessChange> changes) {
         for (AccessChange change : changes) {
             Users.checkName(change.name());
             if (users.isFirst(change.name())) {
@@ -26,6 +27,17 @@ public record Directory(Users users, Admin admin) implements Accounts {
                         "[", change.name(), "] is the first user, whom only `cutline security` changes");
             }
         }
-        admin.changeAccess(changes).join();
+        boolean replaces = changes.stream().map(AccessChange::name).distinct().anyMatch(users::mayExist);
+        boolean deletes = changes.stream()
+                .anyMatch(change ->
+                        change instanceof AccessChange.DeleteUser || change instanceof AccessChange.DeleteRole);
+        if (deletes && !replaces) {
+            // This may repeat a deletion that not every node had heard of, which "no such user" would seem to confirm.
+            users.awaitKnown();
+        }
+        admin.changeAccess(changes, users.authorOf(caller)).join();
+        if (replaces || deletes) {
+            users.awaitKnown();
+        }
     }
 }

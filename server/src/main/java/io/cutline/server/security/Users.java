@@ -2,61 +2,37 @@ package io.cutline.server.security;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.cutline.cluster.meta.Logins;
+import io.cutline.cluster.state.Access;
 import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.Role;
 import io.cutline.cluster.state.User;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
-import io.cutline.core.access.Limit;
 import io.cutline.core.access.Rights;
 import java.security.SecureRandom;
-import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-<<<<<<< HEAD
 import java.util.concurrent.CompletionException;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
 import java.util.concurrent.ConcurrentHashMap;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
 import java.util.concurrent.Semaphore;
-<<<<<<< HEAD
-import java.util.function.Supplier;
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-import java.util.function.BinaryOperator;
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+import java.util.function.Predicate;
 
 /** Who may log in to this node: the first user, and those in the metadata. Thread-safe. */
 public final class Users {
     private static final int MAX_REMEMBERED = 10_000;
 
     /** A name that is yet to be proved. An unknown one gets a decoy, so that a stranger cannot tell which exist. */
-<<<<<<< HEAD
-    public record Claim(Verifier verifier, Caller caller) {
-        public CutlineException refusal() {
-            return refusalOf(caller);
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    public record Claim(Verifier verifier, Caller caller) {
-        public CutlineException refusal() {
-            return ErrorCode.UNAUTHENTICATED.error("password authentication failed for user \"", caller.name(), "\"");
-=======
     public record Claim(Verifier verifier, Caller caller, boolean exists) {
         public Refusal refusal() {
             return new Refusal(this);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 
@@ -76,24 +52,6 @@ public final class Users {
         }
     }
 
-    /** A user's own rights together with those of its roles, and the strictest of their limits. */
-    private record Access(Rights rights, Map<Limit.Resource, Limit> limits) {
-        static Access of(User user, Map<String, Role> roles) {
-            Rights rights = user.rights();
-            Map<Limit.Resource, Limit> limits = new EnumMap<>(Limit.Resource.class);
-            for (String name : Sets.intersection(user.roles(), roles.keySet())) {
-                rights = rights.plus(roles.get(name).rights());
-                roles.get(name)
-                        .limits()
-                        .forEach((resource, value) -> limits.merge(
-                                resource,
-                                new Limit(resource, value, name),
-                                BinaryOperator.minBy(Comparator.comparingLong(Limit::value))));
-            }
-            return new Access(rights, limits);
-        }
-    }
-
     /** What has been worked out from one version of the metadata, by user. */
     private record Resolved(long version, Map<User, Access> byUser) {}
 
@@ -109,15 +67,9 @@ public final class Users {
     /** However many guess at once, they get one core. */
     private final Semaphore hashing = new Semaphore(1, true);
 
-<<<<<<< HEAD
-    public Users(FirstUser first, Catalog catalog, Logins logins) {
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    public Users(FirstUser first, Catalog catalog) {
-=======
     private volatile Resolved resolved = new Resolved(-1, new ConcurrentHashMap<>());
 
-    public Users(FirstUser first, Catalog catalog) {
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+    public Users(FirstUser first, Catalog catalog, Logins logins) {
         this.first = first;
         this.catalog = catalog;
         this.logins = logins;
@@ -139,7 +91,7 @@ public final class Users {
         ClusterState state = catalog.sync().join();
         Map<String, User> all = new TreeMap<>(state.users());
         all.put(first.name(), find(first.name()).orElseThrow());
-        return state.withAccess(all, state.roles());
+        return state.withUsers(all);
     }
 
     /** The caller has the user's rights of the moment, and none once the user is deleted or has another password. Limits stay even then. */
@@ -148,20 +100,7 @@ public final class Users {
             requireCurrent();
         }
         return find(name)
-<<<<<<< HEAD
-                .map(user -> new Claim(Verifier.parse(user.verifier()), callerOf(name, user)))
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                .map(user -> new Claim(Verifier.parse(user.verifier()), new Caller(name, () -> rightsNow(name, user))))
-=======
-                .map(user -> new Claim(
-                        Verifier.parse(user.verifier()),
-                        new Caller(
-                                name,
-                                () -> rightsNow(name, user),
-                                () -> access(find(name).orElse(user)).limits(),
-                                Audit.NONE),
-                        true))
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                .map(user -> new Claim(Verifier.parse(user.verifier()), callerOf(name, user), true))
                 .orElseGet(() -> new Claim(
                         Verifier.parse(first.verifier()).decoyFor(name), new Caller(name, () -> Rights.NONE), false));
     }
@@ -197,10 +136,12 @@ public final class Users {
         return author.filter(_ -> !isFirst(caller.name()));
     }
 
-    /** False only if a change to this user has nothing to take away. */
+    /** False only if a change to this user or role has nothing to take away. */
     public boolean mayExist(String name) {
         return catalog.sync()
-                .handle((state, failure) -> failure != null || state.users().containsKey(name))
+                .handle((state, failure) -> failure != null
+                        || state.users().containsKey(name)
+                        || state.roles().containsKey(name))
                 .join();
     }
 
@@ -234,34 +175,26 @@ public final class Users {
         }
     }
 
-<<<<<<< HEAD
     private Caller callerOf(String name, User atLogin) {
-        Supplier<Optional<User>> current =
-                () -> find(name).filter(now -> now.verifier().equals(atLogin.verifier()));
+        Predicate<User> holds = now -> now.verifier().equals(atLogin.verifier());
         return new Caller(
                 name,
-                () -> current.get().map(User::rights).orElse(Rights.NONE),
-                () -> current.get().isPresent());
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-    private Rights rightsNow(String name, User atLogin) {
-        return find(name)
-                .filter(now -> now.verifier().equals(atLogin.verifier()))
-                .map(User::rights)
-                .orElse(Rights.NONE);
-=======
-    private Rights rightsNow(String name, User atLogin) {
-        return find(name)
-                .filter(now -> now.verifier().equals(atLogin.verifier()))
-                .map(now -> access(now).rights())
-                .orElse(Rights.NONE);
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                () -> {
+                    Logins.Known known = logins.known();
+                    return find(name, known)
+                            .filter(holds)
+                            .map(now -> access(now, known).rights())
+                            .orElse(Rights.NONE);
+                },
+                () -> find(name).filter(holds).isPresent(),
+                () -> access(find(name).orElse(atLogin), logins.known()).limits(),
+                Audit.NONE);
     }
 
-    private Access access(User user) {
+    private Access access(User user, Logins.Known state) {
         if (user.roles().isEmpty()) {
             return new Access(user.rights(), Map.of());
         }
-        ClusterState state = catalog.state();
         Resolved known = resolved;
         if (known.version() != state.version()) {
             known = new Resolved(state.version(), new ConcurrentHashMap<>());
@@ -271,16 +204,12 @@ public final class Users {
     }
 
     private Optional<User> find(String name) {
+        return find(name, logins.known());
+    }
+
+    private Optional<User> find(String name, Logins.Known known) {
         return isFirst(name)
-<<<<<<< HEAD
                 ? Optional.of(new User(first.verifier(), Rights.ALL))
-                : Optional.ofNullable(logins.users().get(name));
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-                ? Optional.of(new User(first.verifier(), Rights.ALL))
-                : Optional.ofNullable(catalog.state().users().get(name));
-=======
-                ? Optional.of(new User(first.verifier(), Rights.ALL, Set.of()))
-                : Optional.ofNullable(catalog.state().users().get(name));
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                : Optional.ofNullable(known.users().get(name));
     }
 }

@@ -94,7 +94,6 @@ class HttpProtocolTest {
 
     @Test
     void aClientThatReadsSteadilyKeepsItsReplyHoweverLong() throws IOException, InterruptedException {
-<<<<<<< HEAD
         clock = () -> 0;
         post("/long", "x".repeat(400 << 10));
         for (int megabyte = 1; megabyte <= 40; megabyte++) {
@@ -121,16 +120,6 @@ class HttpProtocolTest {
         clock = Duration.ofMillis(1500)::toNanos;
         try (Budget.Share other = budget.newShare()) {
             assertThatThrownBy(() -> other.grow(900 << 10)).hasMessageContaining("try again");
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
-        post("/long", "x".repeat(400 << 10));
-        for (int megabyte = 0; megabyte < 50; megabyte++) {
-            assertThat(socket.getInputStream().readNBytes(1 << 20).length).isEqualTo(1 << 20);
-            Thread.sleep(40);
-            try (Budget.Share other = budget.newShare()) {
-                assertThatThrownBy(() -> other.grow(900 << 10)).hasMessageContaining("try again");
-            }
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
         }
     }
 

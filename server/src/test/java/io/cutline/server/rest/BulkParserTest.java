@@ -78,7 +78,6 @@ class BulkParserTest {
     }
 
     @Test
-<<<<<<< HEAD
     void theKeysOfAnUpdateAndTheValuesOfAnActionAreNotKept() {
         String keys =
                 IntStream.range(0, 500_000).mapToObj(i -> "\"" + i + "\":0").collect(Collectors.joining(","));
@@ -89,11 +88,12 @@ class BulkParserTest {
             ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
             parse(GOOD);
             long before = threads.getCurrentThreadAllocatedBytes();
-            BulkParser.parse(body, "default", new Budget(1 << 20).newShare(), (_, _) -> {});
+            BulkParser.parse(body, "default", new Budget(20 << 20).newShare(), (_, _) -> {});
             assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8L * body.length);
         }
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-=======
+    }
+
+    @Test
     void theCopiesOfDocumentsAreCharged() {
         String bulk = ("{\"index\":{}}\n" + " ".repeat(1 << 20) + "{}\n").repeat(21);
         assertThatThrownBy(() -> parse(bulk)).hasMessageContaining("cutline.memory");
@@ -105,18 +105,11 @@ class BulkParserTest {
         String update = "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{\"a\":{\"b\":1,\"b\":2}}%s}\n";
         assertThat(parse(update.formatted(""))).doesNotContain("400");
         assertThat(parse(update.formatted(",\"doc\":{}"))).containsExactly("400");
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
     }
 
     private static List<String> parse(String body) {
-<<<<<<< HEAD
         return BulkParser.parse(
-                        body.getBytes(StandardCharsets.UTF_8), "default", new Budget(1 << 20).newShare(), (_, _) -> {})
-||||||| parent of 2b570f38 (Keep the features and speed work that never landed)
-        return BulkParser.parse(body.getBytes(StandardCharsets.UTF_8), "default", new Budget(1 << 20).newShare())
-=======
-        return BulkParser.parse(body.getBytes(StandardCharsets.UTF_8), "default", new Budget(20 << 20).newShare())
->>>>>>> 2b570f38 (Keep the features and speed work that never landed)
+                        body.getBytes(StandardCharsets.UTF_8), "default", new Budget(20 << 20).newShare(), (_, _) -> {})
                 .stream()
                 .map(item -> switch (item) {
                     case BulkItem.Valid valid ->
