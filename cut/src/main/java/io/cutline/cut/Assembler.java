@@ -110,11 +110,13 @@ final class Assembler {
     }
 
     void tick() {
+        boolean caughtUp = catalogCaughtUp.state() == Future.State.SUCCESS;
         ClusterState state = catalog.state();
         long now = scheduler.nanoTime();
         rounds.removeIf(round -> now - round.instant() > CutCalls.ROUND_LIMIT.toNanos());
         if (ticks++ % 2 == 0) {
-            unasked.addLast(new Round(now));
+            // Until it has caught up, its version could be below that of an earlier assembler's cuts.
+            unasked.addLast(new Round(now, caughtUp ? state.version() : 0));
         }
         // A cluster that is forming has enough to do, and no cuts to make.
         List<String> nodes = openIndices(state).isEmpty()
@@ -263,7 +265,7 @@ final class Assembler {
         Map<UUID, Cut.Numbers> answers = new LinkedHashMap<>();
         covered.forEach(index -> answers.put(index.uuid(), round.numbers(index)));
         covered.forEach(index -> index.groups().forEach(group -> unprovenGroups.remove(group.id())));
-        Cut cut = ledger.next(answers);
+        Cut cut = ledger.next(answers).after(round.metadataVersion());
         // Even a post that fails may take effect, so its id and numbers are spent.
         ledger = pruned(ledger.with(cut).marking(covered, round));
         publishedInstant = round.instant();

@@ -2,6 +2,7 @@ package io.cutline.cut;
 
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.wire.Added;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -11,8 +12,19 @@ import java.util.UUID;
  * A sequence number for every shard of some indices, all as of one real instant.
  *
  * <p>A cut with a higher id contains one with a lower id, on the indices that they share.
+ *
+ * @param metadataVersion a version of the metadata from before the instant, whose aliases are the cut's. 0 if none is known
  */
-public record Cut(long id, Map<UUID, Numbers> indices) {
+public record Cut(
+        long id, Map<UUID, Numbers> indices, @Added(tag = 1) long metadataVersion) {
+    public Cut(long id, Map<UUID, Numbers> indices) {
+        this(id, indices, 0);
+    }
+
+    Cut after(long version) {
+        return new Cut(id, indices, version);
+    }
+
     /** For each shard of one index, the last sequence number included, or -1 for none. */
     public record Numbers(int epoch, long[] seqNos) {
         /** Only the later epoch can still be read. */

@@ -66,6 +66,7 @@ final class CutBoard implements Cuts {
         return newestCovering(wanted.indices())
                 .filter(_ -> withLostWrites(wanted.indices()).isEmpty())
                 .filter(found -> isNewEnough(found, waiter))
+                .filter(found -> found.cut().metadataVersion() >= wanted.leastVersion())
                 .filter(found -> !wanted.latest() || found.beforeNanos() > waiter.sinceNanos())
                 .filter(found -> found.beforeNanos() > waiter.sinceNanos()
                         || found.ageAt(scheduler.nanoTime()).compareTo(wanted.maxStaleness()) <= 0)
@@ -230,6 +231,9 @@ final class CutBoard implements Cuts {
     private static String shortfall(DatedCut newest, Wanted wanted) {
         if (newest.cut().id() < wanted.leastId()) {
             return "cutline.min_cut or an earlier statement needs cut " + wanted.leastId();
+        }
+        if (newest.cut().metadataVersion() < wanted.leastVersion()) {
+            return "an alias of the query has changed since";
         }
         return wanted.latest()
                 ? "cutline.freshness is latest"

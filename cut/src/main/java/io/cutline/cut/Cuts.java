@@ -14,8 +14,13 @@ public interface Cuts {
      * @param indices it must cover all of these
      * @param leastId the connection's last cut, or {@code min_cut}, or 0
      * @param latest whether it must hold every write acknowledged before now
+     * @param leastVersion its least {@link Cut#metadataVersion}: that in which an alias of the query last changed, or 0
      */
-    record Wanted(List<IndexInfo> indices, long leastId, boolean latest, Duration maxStaleness) {}
+    record Wanted(List<IndexInfo> indices, long leastId, boolean latest, Duration maxStaleness, long leastVersion) {
+        public Wanted(List<IndexInfo> indices, long leastId, boolean latest, Duration maxStaleness) {
+            this(indices, leastId, latest, maxStaleness, 0);
+        }
+    }
 
     /**
      * How one index's cuts stand on this node.

@@ -13,13 +13,20 @@ import java.util.UUID;
 /** One attempt at a cut: an instant, and what the groups' leaders have said of it so far. */
 final class Round {
     private final long instant;
+    private final long metadataVersion;
 
     private final Map<UUID, Cut.Numbers> byGroup = new HashMap<>();
     private final Map<UUID, Cut.Numbers> newest = new HashMap<>();
     private final Map<UUID, Timeline.Origin> origins = new HashMap<>();
 
-    Round(long instant) {
+    Round(long instant, long metadataVersion) {
         this.instant = instant;
+        this.metadataVersion = metadataVersion;
+    }
+
+    /** As {@link Cut#metadataVersion}. */
+    long metadataVersion() {
+        return metadataVersion;
     }
 
     /** By the assembler's clock. */

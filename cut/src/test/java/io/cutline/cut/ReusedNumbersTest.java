@@ -42,7 +42,7 @@ class ReusedNumbersTest {
 
     @Test
     void aShardThatIsSilentOrAnswersForAnEarlierEpochLeavesItsIndexIncomplete() {
-        Round round = new Round(0);
+        Round round = new Round(0, 0);
         round.add(answer(GROUPS.getFirst(), 1, 7));
         assertThat(round.isComplete(INDEX.inNextEpoch())).isFalse();
         round.add(answer(GROUPS.getLast(), 0, 9));

@@ -54,12 +54,9 @@ final class Aliases {
 
     /** Sets {@link IndexInfo#aliasedIn} of each index that has one of these aliases, to the version that the state will get. */
     static ClusterState noteChanged(ClusterState state, Set<String> aliases) {
-        ClusterState next = state;
-        for (IndexInfo index : state.indices().values()) {
-            if (!Collections.disjoint(aliases, index.aliases().keySet())) {
-                next = next.withIndex(index.withAliases(index.aliases(), state.version() + 1));
-            }
-        }
-        return next;
+        return state.withEachIndex(
+                index -> Collections.disjoint(aliases, index.aliases().keySet())
+                        ? index
+                        : index.withAliases(index.aliases(), state.version() + 1));
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.cluster.state;
 
+import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
 import java.util.ArrayList;
@@ -185,6 +186,18 @@ public record ClusterState(
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.put(index.name(), index);
         return new ClusterState(version, nodes, changed, metadata, users, deletions, deleted, roles);
+    }
+
+    public ClusterState withEachIndex(UnaryOperator<IndexInfo> change) {
+        return new ClusterState(
+                version,
+                nodes,
+                Maps.transformValues(indices, change::apply),
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.AliasChange;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
+import io.cutline.cut.CutService;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -22,8 +24,10 @@ public final class AliasEndpoints {
 
     private final Catalog catalog;
     private final Admin admin;
+    private final CutService cuts;
 
-    public AliasEndpoints(Catalog catalog, Admin admin) {
+    public AliasEndpoints(Catalog catalog, Admin admin, CutService cuts) {
+        this.cuts = cuts;
         this.catalog = catalog;
         this.admin = admin;
     }
@@ -70,9 +74,7 @@ public final class AliasEndpoints {
     }
 
     private Reply one(Request request, AliasChange.Kind kind) {
-        admin.changeAliases(List.of(allowed(request, kind, request.segment("index"), request.segment("alias"))))
-                .join();
-        return Reply.acknowledged();
+        return change(List.of(allowed(request, kind, request.segment("index"), request.segment("alias"))));
     }
 
     private Reply actions(Request request) {
@@ -96,7 +98,19 @@ public final class AliasEndpoints {
         if (changes.isEmpty()) {
             throw ErrorCode.BAD_REQUEST.error("[actions] must list an add or a remove");
         }
+        return change(changes);
+    }
+
+    /** A query through an alias needs a cut from after its last change. Waiting for one here spares those that follow. */
+    private Reply change(List<AliasChange> changes) {
         admin.changeAliases(changes).join();
+        ClusterState state = catalog.state();
+        cuts.awaitVisible(changes.stream()
+                        .flatMap(change -> state.named(change.alias()).stream())
+                        .filter(IndexInfo::open)
+                        .distinct()
+                        .toList())
+                .join();
         return Reply.acknowledged();
     }
 

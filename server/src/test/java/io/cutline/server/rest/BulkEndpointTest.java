@@ -22,6 +22,7 @@ import io.cutline.server.net.Budget;
 import io.cutline.shard.Write;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -70,7 +71,7 @@ class BulkEndpointTest {
         }
         sim.run(Duration.ofMillis(500));
         known = ClusterState.EMPTY;
-        endpoint = new BulkEndpoint(documents, null);
+        endpoint = new BulkEndpoint(documents, null, null, new SimpleMeterRegistry());
     }
 
     @Test

@@ -2,9 +2,7 @@ package io.cutline.server.schema;
 
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Codec;
-import io.cutline.core.wire.Tag;
 import io.cutline.core.wire.Tags;
-import io.cutline.core.wire.WireLevel;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -87,21 +85,6 @@ final class Schema {
         return conflicts;
     }
 
-    /** What types of {@code recorded} have gained, that an older build would refuse, and that does not say so. */
-    List<Line> withoutLevel(Collection<Line> recorded) {
-        Set<String> older = recorded.stream().map(Line::owner).collect(Collectors.toSet());
-        return lines.stream()
-                .filter(line -> older.contains(line.owner()) && !recorded.contains(line))
-                .filter(line -> line.kind().equals("tag") || line.kind().equals("added"))
-                .filter(line -> !line.meaning().endsWith(" skippable")
-                        && !line.meaning().endsWith(since(WireLevel.CURRENT)))
-                .toList();
-    }
-
-    private static String since(int level) {
-        return level == 0 ? "" : " since " + level;
-    }
-
     private boolean mayRetire(Line old) {
         return (old.kind().equals("tag") || old.kind().equals("added"))
                 && lines.stream().anyMatch(line -> line.owner().equals(old.owner()));
@@ -137,13 +120,7 @@ final class Schema {
         if (Arrays.stream(type.getFields()).anyMatch(field -> field.getName().equals("CODEC"))) {
             lines.add(new Line(owner, "handwritten", 0, "see its CODEC"));
         } else if (type.isEnum()) {
-            Tags.constants(type)
-                    .forEach((tag, field) -> lines.add(new Line(
-                            owner,
-                            "tag",
-                            tag,
-                            field.getName()
-                                    + since(field.getAnnotation(Tag.class).since()))));
+            Tags.constants(type).forEach((tag, field) -> lines.add(new Line(owner, "tag", tag, field.getName())));
         } else if (type.isRecord()) {
             int position = 0;
             for (RecordComponent component : type.getRecordComponents()) {
@@ -156,16 +133,11 @@ final class Schema {
                                         owner,
                                         "added",
                                         added.tag(),
-                                        meaning + (added.skippable() ? " skippable" : "") + since(added.since())));
+                                        meaning + (added.skippable() ? " skippable" : "")));
             }
             lines.add(new Line(owner, "fields", position, "in all"));
         } else if (type.isSealed() && !type.getPackageName().startsWith("java.")) {
-            Tags.cases(type)
-                    .forEach((tag, each) -> lines.add(new Line(
-                            owner,
-                            "tag",
-                            tag,
-                            describe(each) + since(each.getAnnotation(Tag.class).since()))));
+            Tags.cases(type).forEach((tag, each) -> lines.add(new Line(owner, "tag", tag, describe(each))));
         }
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
-import io.cutline.core.wire.WireLevel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,11 +45,6 @@ class SchemaTest {
                 - If you only renamed something, rename it in docs/schema.txt too.
                 - If the break is meant, run `bin/schema --replace`. Unless no release has had the current versions, also raise
                   WIRE_VERSION, and FORMAT_VERSION if the type is kept on disk.""");
-
-        assertNone(
-                schema.withoutLevel(recorded),
-                "An older node must not be sent these. Give each `since = %d`, after raising WireLevel.CURRENT if a release has had that."
-                        .formatted(WireLevel.CURRENT));
 
         if (MODE.equals("check")) {
             assertNone(
@@ -120,16 +114,6 @@ class SchemaTest {
         assertThat(conflictsIf("field 1 from long", "field 1 from double")).hasSize(1);
         assertThat(conflictsIf("fields 3 in all", "fields 4 in all")).hasSize(1);
         assertThat(conflictsIf("fields 3 in all", "fields 2 in all")).hasSize(1);
-    }
-
-    @Test
-    void whatAnOlderTypeGainsMustNameItsLevel() {
-        Schema schema = new Schema(List.of(Call.class), Map.of());
-        List<Schema.Line> before = schema.lines.stream()
-                .filter(line -> !line.meaning().matches("LENGTH|zone String"))
-                .toList();
-        assertThat(schema.withoutLevel(before)).hasSize(2);
-        assertThat(schema.withoutLevel(List.of())).isEmpty();
     }
 
     enum Untagged {

@@ -127,6 +127,17 @@ record Compiled(
         return indicesIn(state, Mapping::equals);
     }
 
+    /** The version of the metadata in which one of its aliases last changed, or 0 if it has none. */
+    long aliasedIn(List<IndexInfo> current) {
+        long version = 0;
+        for (IndexInfo index : current) {
+            if (aliases.containsValue(index.name())) {
+                version = Math.max(version, index.aliasedIn());
+            }
+        }
+        return version;
+    }
+
     /** @param fits takes an index's mapping now, and the one that was planned for */
     Optional<List<IndexInfo>> indicesIn(ClusterState state, BiPredicate<Mapping, Mapping> fits) {
         for (Map.Entry<String, String> alias : aliases.entrySet()) {

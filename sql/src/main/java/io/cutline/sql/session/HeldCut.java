@@ -35,6 +35,8 @@ final class HeldCut implements AutoCloseable {
         } else if (cut.id() < wanted.leastId() && wanted.leastId() != leastId) {
             throw ErrorCode.CUT_DOES_NOT_COVER.error(
                     "the transaction's cut ", cut.id(), " is older than cutline.min_cut");
+        } else if (cut.metadataVersion() < wanted.leastVersion()) {
+            throw ErrorCode.CUT_DOES_NOT_COVER.error("an alias has changed since the transaction's cut ", cut.id());
         }
         for (IndexInfo index : wanted.indices()) {
             if (!cut.covers(index)) {

@@ -1,5 +1,6 @@
 package io.cutline.sql.session;
 
+import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -9,6 +10,7 @@ import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.Memory;
+import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.sql.CutReport;
@@ -158,7 +160,8 @@ final class Queries implements QueryResult.Owner {
             Optional<List<IndexInfo>> indices = indicesOf(query);
             try {
                 if (indices.isPresent()) {
-                    Snapshot snapshot = transaction.snapshot(indices.get(), watch);
+                    Snapshot snapshot = transaction.snapshot(
+                            indices.get(), query.planned().compiled().aliasedIn(indices.get()), watch);
                     if (stillFits(query, snapshot, watch)) {
                         return snapshot;
                     }
@@ -178,12 +181,24 @@ final class Queries implements QueryResult.Owner {
     private boolean stillFits(PreparedQuery query, Snapshot snapshot, CancellationToken watch) {
         Compiled compiled = query.planned().compiled();
         try {
-            return compiled.indices().isEmpty()
-                    || query.indicesIn(watch.await(host.catalog().leased())).isPresent();
+            return compiled.indices().isEmpty() || fitsLeased(query, snapshot.cut(), watch);
         } catch (RuntimeException e) {
             snapshot.close();
             throw e;
         }
+    }
+
+    /** An alias is the cut's if a state at least as new as the cut's shows no change to it since. */
+    private boolean fitsLeased(PreparedQuery query, Cut cut, CancellationToken watch) {
+        Compiled compiled = query.planned().compiled();
+        ClusterState state = watch.await(host.catalog().leased());
+        if (!compiled.aliases().isEmpty() && state.version() < cut.metadataVersion()) {
+            state = watch.await(host.catalog().sync().copy());
+        }
+        transaction.holdAliases(cut);
+        return query.indicesIn(state)
+                .filter(indices -> compiled.aliasedIn(indices) <= cut.metadataVersion())
+                .isPresent();
     }
 
     private Optional<List<IndexInfo>> indicesOf(PreparedQuery query) {

@@ -1,5 +1,6 @@
 package io.cutline.sql.session;
 
+import com.google.common.collect.Maps;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
@@ -8,7 +9,9 @@ import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
 import io.cutline.sql.parse.Token;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * The metadata without the indices that a caller may not read. A plan runs only if all its indices are found here, so
@@ -49,9 +52,20 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
                 .ifPresent(index -> caller.auditDenial(Right.READ, index));
     }
 
+    /** An alias that a hidden index shares is hidden too, or a part of it would pass for the whole. */
     private ClusterState readable(ClusterState state) {
-        return caller.may(Right.READ, Rights.EVERY_INDEX)
-                ? state
-                : state.withOnly(index -> caller.may(Right.READ, index));
+        if (caller.may(Right.READ, Rights.EVERY_INDEX)) {
+            return state;
+        }
+        ClusterState shown = state.withOnly(index -> caller.may(Right.READ, index));
+        Set<String> hidden = state.indices().values().stream()
+                .filter(index ->
+                        !index.aliases().isEmpty() && shown.index(index.name()).isEmpty())
+                .flatMap(index -> index.aliases().keySet().stream())
+                .collect(Collectors.toSet());
+        return hidden.isEmpty()
+                ? shown
+                : shown.withEachIndex(index -> index.withAliases(
+                        Maps.filterKeys(index.aliases(), alias -> !hidden.contains(alias)), index.aliasedIn()));
     }
 }

@@ -21,6 +21,7 @@ public final class SqlService implements Sessions {
     /** What a node's sessions share, as one caller may see it. */
     record Host(
             Catalog catalog,
+            HeldAliases aliases,
             Cuts cuts,
             Engine engine,
             Scheduler scheduler,
@@ -31,9 +32,11 @@ public final class SqlService implements Sessions {
             ClusterActivity everywhere,
             Caller caller) {
         Host seenBy(Caller other) {
-            Catalog readable = new ReadableCatalog(catalog, other);
+            HeldAliases own = new HeldAliases(catalog);
+            Catalog readable = new ReadableCatalog(own, other);
             return new Host(
                     readable,
+                    own,
                     cuts,
                     engine,
                     scheduler,
@@ -54,6 +57,7 @@ public final class SqlService implements Sessions {
         Activity activity = new Activity(scheduler::nanoTime, clock);
         this.host = new Host(
                 catalog,
+                new HeldAliases(catalog),
                 cuts,
                 engine,
                 scheduler,
@@ -92,6 +96,7 @@ public final class SqlService implements Sessions {
         // Replayed queries are not noted, or they would never grow old.
         Host unnoted = new Host(
                 host.catalog(),
+                host.aliases(),
                 host.cuts(),
                 host.engine(),
                 host.scheduler(),

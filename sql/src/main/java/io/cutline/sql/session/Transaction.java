@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
+import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.sql.Session;
@@ -183,8 +184,8 @@ final class Transaction {
         return state == State.NONE ? host.clock().instant() : began;
     }
 
-    /** A cut that covers these indices, and is no older than any that the connection has read. */
-    Snapshot snapshot(List<IndexInfo> indices, CancellationToken watch) {
+    /** A cut that covers these indices, and is no older than any that the connection has read, nor than that version of the metadata. */
+    Snapshot snapshot(List<IndexInfo> indices, long leastVersion, CancellationToken watch) {
         hasQueried = true;
         if (indices.isEmpty()) {
             return Snapshot.NONE;
@@ -193,7 +194,8 @@ final class Transaction {
                 indices,
                 Math.max(newestCut, Long.parseLong(settings.get(Setting.MIN_CUT))),
                 settings.get(Setting.FRESHNESS).equals("latest"),
-                settings.duration(Setting.MAX_STALENESS));
+                settings.duration(Setting.MAX_STALENESS),
+                leastVersion);
         if (held == null) {
             CutLease lease = watch.await(host.cuts().acquire(wanted));
             newestCut = lease.cut().id();
@@ -204,6 +206,13 @@ final class Transaction {
             held = new HeldCut(lease, wanted.leastId(), host.scheduler());
         }
         return held.read(wanted);
+    }
+
+    /** For a statement that has its cut and a lease on the metadata. If the cut is held, so are the aliases from now on. */
+    void holdAliases(Cut cut) {
+        if (held != null) {
+            host.aliases().holdWith(cut);
+        }
     }
 
     long leastCut() {
@@ -226,6 +235,7 @@ final class Transaction {
         if (held != null) {
             held.close();
             held = null;
+            host.aliases().letGo();
         }
     }
 }

@@ -74,6 +74,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
     long bytesOfACursor;
     int rowsBeforeDrop;
     Runnable whileAcquiring = () -> {};
+    Runnable afterAcquiring = () -> {};
     Runnable whileBinding = () -> {};
 
     private final Map<Runnable, Duration> timers = new ConcurrentHashMap<>();
@@ -118,6 +119,16 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
 
     void drop(String name) {
         change(indices -> indices.remove(name));
+    }
+
+    /** Gives the alias to these indices, and takes it from the others. */
+    void point(String alias, String... names) {
+        change(indices -> indices.replaceAll((name, index) -> {
+            Map<String, Boolean> aliases = new TreeMap<>(index.aliases());
+            boolean named = List.of(names).contains(name);
+            aliases.compute(alias, (_, _) -> named ? false : null);
+            return index.withAliases(aliases, named ? agreed.version() + 1 : index.aliasedIn());
+        }));
     }
 
     private void put(String name, UUID uuid, String fields) {
@@ -198,7 +209,8 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
         Map<UUID, Cut.Numbers> numbers = new HashMap<>();
         cutId++;
         agreed.indices().values().forEach(index -> numbers.put(index.uuid(), new Cut.Numbers(0, new long[] {cutId})));
-        Cut cut = new Cut(cutId, numbers);
+        Cut cut = new Cut(cutId, numbers, agreed.version());
+        afterAcquiring.run();
         leases.incrementAndGet();
         return CompletableFuture.completedFuture(new CutLease() {
             @Override
