@@ -36,7 +36,7 @@ During a flush Lucene puts ids, keywords and words in tables with that same Murm
 
 **The fix.** `Crowding` looks at a secret one in 64 of a flush's values. Once about a thousand of one field share a hash, the segment ends there. A segment cannot end inside a document, and there are words that
 collide too. So the rest of such a text is left out of the index, the text is listed under a term that is no word, and a search reads it word by word (`WordsField`). Lucene's seed was the time at which the process started, from which
-a client could have worked out values that are only neighbours in a table. It is now drawn at random.
+a client could have worked out values that are only neighbours in a table. It was then drawn at random, and later [such neighbours were looked for instead](two-stores-made-one.md#two-assumptions-about-lucene).
 
 **The tests.** In `LuceneCollisionsTest`, those for ids, keywords and words, for one text full of them, and for the seed failed without the fix. The script says `ok`: 12 CPU-s for either kind of keyword, once, on a busy machine.
 

@@ -220,6 +220,9 @@ final class Merge {
     }
 
     private static PatchPath find(PatchPath object, String key) {
+        if (object == null || key.indexOf('.') < 0) {
+            return object == null ? null : object.child(key);
+        }
         PatchPath path = object;
         for (String step : PatchPath.steps(key)) {
             path = path == null ? null : path.child(step);

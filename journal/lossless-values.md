@@ -1,0 +1,24 @@
+# A value is kept or refused
+
+**The problem.** 2b570f3 copied OpenSearch's coercions, which suit a search and not a sum. 19.99 in a `long` became 19 and `"01067"` became 1067, in dynamic fields too.
+Arrays dropped their missing values, so in `[{"sku": "A"}, {"sku": "B", "discount": 10}]` the discount went to A. Every quarter was 1 January, and a week date was eight days early.
+Each choice below was made by reasoning, and the cases of `FieldOptionsTest` for coercions and dates were seen to fail before it.
+
+**Three levels.** A field of format 4 coerces nothing, since its log must replay alike. A new field takes what loses nothing. Only a mapping that itself says `"coerce": true` truncates.
+
+| option for a dynamic `long` that meets 19.99 | why not |
+| --- | --- |
+| Widen the field | A column's type would change under prepared statements, held cuts and stored rows. |
+| Map every number as a `double` | Ids above 2^53 would join wrongly. |
+| Store NULL | A wrong sum, and as silent as 19. |
+| **Refuse the document** | Chosen. Within the first document a fraction does win: `[1, 2.5]` is a `float`. |
+
+**Arrays.** Each object of an array gives each array field below it at least one element. An object with several values for one field is flattened, and so does not pair up with its siblings.
+To refuse it would have kept out ordinary documents, such as lines with tags, for which `= ANY` is right and no pairing exists. The first version padded at every write, which is
+10^8 steps for 100,000 empty objects under 1,000 fields. So only a query pads, for the one field that it reads.
+
+**Dates.** `DateParts` builds the start of the period and then checks every part that was parsed against it, so no pattern can drop one. Weeks are ISO's through the formatter's locale.
+`2024` in a new field is that year, as in OpenSearch. OpenSearch also takes the string `"20240106"` for milliseconds. Here strings of 5 to 10 digits, or of over 13, need a `format`.
+Such a *number* stays milliseconds, as it always was.
+
+**Still refused, though OpenSearch takes them:** an `unsigned_long` above 2^63 - 1, which needs a `numeric` column in storage, and a single-valued field inside an array of objects.
