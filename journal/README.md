@@ -37,7 +37,10 @@ Where a later entry reversed part of an earlier one, the list says so.
 
 - [Column scans](column-scans.md)
 - [Fields that are mapped late](late-fields.md)
-- [Taking in OpenSearch's indices](opensearch-indices.md)
+- [Taking in OpenSearch's indices](opensearch-indices.md). *Partly reversed: its coercions and arrays in [lossless-values](lossless-values.md).*
+- [A value is kept or refused](lossless-values.md)
+- [Updates merge by path](updates-by-path.md)
+- [Two stores made one](two-stores-made-one.md)
 - [What a light join costs](join-cpu.md). *Partly reversed: its projections were replaced in [node-projection](node-projection.md).*
 - [Ten times the data, and shards of real size](real-size.md). *Partly reversed: its projections and dictionaries were replaced in [node-projection](node-projection.md).*
 - [One projection for all of a node's shards](node-projection.md)
