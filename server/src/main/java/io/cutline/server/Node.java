@@ -221,7 +221,7 @@ public final class Node implements AutoCloseable {
         new ReadyEndpoints(this::takesQueries, this::takesDocuments).addTo(router);
         new ClusterEndpoints(config.name(), cluster::clusterId, cluster::found, cluster.admin()).addTo(router);
         new CatEndpoints(cluster.admin()).addTo(router);
-        new IndexEndpoints(cluster.documents(), cluster.admin()).addTo(router);
+        new IndexEndpoints(cluster.catalog(), cluster.documents(), cluster.admin()).addTo(router);
         new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);
         new DocumentEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), cuts).addTo(router);
         new BulkEndpoint(cluster.documents(), cluster.admin(), cuts, meters).addTo(router);

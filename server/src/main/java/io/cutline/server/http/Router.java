@@ -37,11 +37,17 @@ public final class Router {
             Guard guard,
             boolean sheddable,
             boolean audited) {
-        boolean matches(List<String> path) {
+        boolean matches(String asked, List<String> path) {
             return path.size() == segments.size()
-                    && IntStream.range(0, path.size())
-                            .allMatch(i -> isVariable(segments.get(i))
-                                    || segments.get(i).equals(path.get(i)));
+                    && IntStream.range(0, path.size()).allMatch(i -> fits(asked, segments.get(i), path.get(i)));
+        }
+
+        /** Such a path as {@code /_reindex} names no index. Only a request to create it is told so in those terms. */
+        private boolean fits(String asked, String segment, String given) {
+            if (segment.equals("{index}") && given.startsWith("_") && !given.equals("_all")) {
+                return asked.equals("PUT") && segments.size() == 1;
+            }
+            return isVariable(segment) || segment.equals(given);
         }
 
         long variables() {
@@ -141,13 +147,13 @@ public final class Router {
     Optional<Route> findForStrangers(String method, List<String> path) {
         return routes.stream()
                 .filter(route ->
-                        route.guard().equals(NO_LOGIN) && route.method().equals(method) && route.matches(path))
+                        route.guard().equals(NO_LOGIN) && route.method().equals(method) && route.matches(method, path))
                 .findFirst();
     }
 
     Route find(String method, List<String> path) {
         List<Route> matching =
-                routes.stream().filter(route -> route.matches(path)).toList();
+                routes.stream().filter(route -> route.matches(method, path)).toList();
         long fewest = matching.stream()
                 .mapToLong(Route::variables)
                 .min()

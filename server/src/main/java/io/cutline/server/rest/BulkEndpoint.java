@@ -5,6 +5,7 @@ import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
+import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -163,8 +164,10 @@ public final class BulkEndpoint {
 
         void send(Request request, BulkRoom room) {
             try {
+                if (request.caller().may(Right.WRITE, name)) {
+                    room.require(name);
+                }
                 IndexInfo resolved = index.orElseThrow(() -> unresolved);
-                room.require(name);
                 index = Optional.of(targets.withNewFields(request, resolved, writes));
                 results =
                         documents.write(index.get(), writes, room.shareOf(name)).exceptionally(this::allFailed);

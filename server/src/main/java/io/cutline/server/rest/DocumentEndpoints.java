@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -263,20 +262,24 @@ public final class DocumentEndpoints {
         if (names.equals("_all") || names.equals("*")) {
             return all(request.caller());
         }
-        ClusterState known = catalog.state();
         Map<String, IndexInfo> indices = new LinkedHashMap<>();
         for (String name : names.split(",", -1)) {
             request.caller().require(Right.READ, name);
-            List<String> members = known.named(name).size() > 1
-                    ? catalog.leased().join().named(name).stream()
-                            .map(IndexInfo::name)
-                            .toList()
-                    : List.of(name);
-            members.stream()
+            membersOf(name).stream()
                     .map(member -> readable(request, member))
                     .forEach(index -> indices.put(index.name(), index));
         }
         return List.copyOf(indices.values());
+    }
+
+    /** The indices of an alias, or else the name itself. */
+    private List<String> membersOf(String name) {
+        List<IndexInfo> named = catalog.state().index(name).isPresent()
+                ? List.of()
+                : catalog.leased().join().named(name);
+        return named.isEmpty()
+                ? List.of(name)
+                : named.stream().map(IndexInfo::name).toList();
     }
 
     private List<IndexInfo> all(Caller caller) {

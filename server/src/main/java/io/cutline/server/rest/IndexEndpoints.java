@@ -5,6 +5,7 @@ import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.AliasChange;
+import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
@@ -21,10 +22,12 @@ import java.util.concurrent.CompletionException;
 
 /** Creating, reading and deleting indices and changing their mappings and settings. */
 public final class IndexEndpoints {
+    private final Catalog catalog;
     private final Documents documents;
     private final Admin admin;
 
-    public IndexEndpoints(Documents documents, Admin admin) {
+    public IndexEndpoints(Catalog catalog, Documents documents, Admin admin) {
+        this.catalog = catalog;
         this.documents = documents;
         this.admin = admin;
     }
@@ -40,6 +43,8 @@ public final class IndexEndpoints {
         readers.add("GET", "/{index}/_settings", request -> describe(request, "settings"));
         admins.add("PUT", "/{index}/_settings", this::putSettings, "force");
         admins.add("POST", "/{index}/_accept_data_loss", this::acceptDataLoss);
+        router.forAnyUser().add("GET", "/_mapping", request -> describeAll(request, "mappings"));
+        router.forAnyUser().add("GET", "/_settings", request -> describeAll(request, "settings"));
     }
 
     private Reply create(Request request) {
@@ -68,22 +73,43 @@ public final class IndexEndpoints {
 
     private Reply describe(Request request, String... parts) {
         IndexInfo index = named(request, Right.READ);
+        return Reply.of(200, Json.object().set(index.name(), description(index, parts)));
+    }
+
+    private Reply describeAll(Request request, String part) {
+        ObjectNode json = Json.object();
+        catalog.sync().join().indices().values().stream()
+                .filter(index -> index.open() && request.caller().may(Right.READ, index.name()))
+                .forEach(index -> json.set(index.name(), description(index, part)));
+        return Reply.of(200, json);
+    }
+
+    private static ObjectNode description(IndexInfo index, String... parts) {
         ObjectNode description = Json.object();
         description.set("aliases", AliasEndpoints.render(index.aliases()));
         description.set("mappings", MappingJson.render(index.mapping()));
         description.set("settings", SettingsJson.render(index));
-        return Reply.of(200, Json.object().set(index.name(), description.retain(parts)));
+        return description.retain(parts);
     }
 
     private Reply delete(Request request) {
+        String name = request.segment("index");
         try {
-            admin.deleteIndex(request.segment("index")).join();
+            admin.deleteIndex(name).join();
         } catch (CompletionException e) {
+            if (CutlineException.of(e).code() != ErrorCode.INDEX_NOT_FOUND) {
+                throw e;
+            }
+            if (catalog.state().named(name).stream()
+                    .anyMatch(index -> index.aliases().containsKey(name))) {
+                throw ErrorCode.BAD_REQUEST.error(
+                        "[", name, "] is an alias: delete it under /_alias, or its index by that index's name");
+            }
             // This saves a script from checking first, and has no gain to measure and no entry in the journal. It is
             // off so that a misspelled name is an error. Use it where the index may or may not exist.
             boolean mayBeMissing =
                     request.param("ignore_unavailable").orElse("").equals("true");
-            if (!mayBeMissing || CutlineException.of(e).code() != ErrorCode.INDEX_NOT_FOUND) {
+            if (!mayBeMissing) {
                 throw e;
             }
         }

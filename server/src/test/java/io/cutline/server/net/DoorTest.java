@@ -7,6 +7,7 @@ import io.cutline.cluster.net.Strangers;
 import io.cutline.server.http.Authenticator;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Router;
+import io.cutline.server.security.AuditLog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -88,7 +89,7 @@ class DoorTest {
     @Test
     void headsThatNeverEndAreBoundedInTotalAndTheLargestGoFirst() throws IOException {
         var http = new HttpProtocol(
-                new Router(), new Budget(1 << 20), new SimpleMeterRegistry(), new Authenticator.Open());
+                new Router(), new Budget(1 << 20), new SimpleMeterRegistry(), new Authenticator.Open(), AuditLog.OFF);
         int port = listen(true, _ -> over.join(), http::codecs);
         connect(port).getOutputStream().write("GET / HTTP/1.1\r\na:b\r\nc:d\r\n".getBytes(StandardCharsets.US_ASCII));
         await().atMost(PATIENCE).until(() -> served.size() == 1);

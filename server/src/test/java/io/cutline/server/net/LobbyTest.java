@@ -7,6 +7,7 @@ import io.cutline.server.http.Authenticator;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Router;
+import io.cutline.server.security.AuditLog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,7 +48,8 @@ class LobbyTest {
             written.incrementAndGet();
             return Reply.acknowledged();
         });
-        var http = new HttpProtocol(router, new Budget(1 << 20), new SimpleMeterRegistry(), new Authenticator.Open());
+        var http = new HttpProtocol(
+                router, new Budget(1 << 20), new SimpleMeterRegistry(), new Authenticator.Open(), AuditLog.OFF);
         port = ports.listen(
                 new InetSocketAddress(HERE, 0), http, work -> new Thread(busy ? () -> unstarted.add(work) : work));
     }

@@ -84,6 +84,13 @@ class BulkEndpointTest {
         }
     }
 
+    @Test
+    void anAliasSharesTheRoomOfItsIndex() {
+        known = ClusterState.EMPTY.withIndex(FLOODED.withAliases(Map.of("live", false), 1));
+        assertThatThrownBy(() -> statuses(items("live", 500) + items("flooded", 10)))
+                .hasMessageContaining("faster");
+    }
+
     /** Each item that is parsed is charged for. */
     @Test
     void aBulkIsRefusedWithoutBeingParsed() {
