@@ -77,28 +77,35 @@ final class PipelineRunner {
     }
 
     private void run(Pipeline pipeline, Scans.Reader reader, Sink out) {
-        Optional<TopGroups> top = TopGroups.of(physicalPlan, pipeline, scans.isForced());
-        if (top.isEmpty()) {
-            tasks.divide(physicalPlan, pipeline)
-                    .filter(_ -> pipeline.steps().reversed().stream().noneMatch(this::isShutGate))
-                    .ifPresentOrElse(
-                            partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, reader, out));
-        } else if (!top.get().answer(scans, context, out)) {
-            runWhole(pipeline, reader, out);
+        List<Step> steps = pipeline.steps();
+        // Tasks, top groups and a second thread would not wait to see whether their rows are wanted, and might fail on
+        // them.
+        int firstGate = (int) steps.stream().takeWhile(step -> !isGate(step)).count();
+        if (!endsAtEmptyJoin(steps.subList(firstGate, steps.size()), out)) {
+            runInBestWay(pipeline, reader, out);
         }
-        for (Step step : pipeline.steps()) {
+        for (Step step : steps) {
             if (step instanceof Step.Probe probe && filled.containsKey(probe.table())) {
                 filled.remove(probe.table()).close();
             }
         }
     }
 
-    /** The tasks of a divided join would not wait to see whether their rows are wanted, and might fail on them. */
-    private boolean isShutGate(Step step) {
+    private static boolean isGate(Step step) {
         return step instanceof Step.Probe probe
                 && probe.kind() == Plan.Join.Kind.SEMI
-                && probe.keys().isEmpty()
-                && !table(probe.table()).mayMatch();
+                && probe.keys().isEmpty();
+    }
+
+    private void runInBestWay(Pipeline pipeline, Scans.Reader reader, Sink out) {
+        Optional<TopGroups> top = TopGroups.of(physicalPlan, pipeline, scans.isForced());
+        if (top.isEmpty()) {
+            tasks.divide(physicalPlan, pipeline)
+                    .ifPresentOrElse(
+                            partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, reader, out));
+        } else if (!top.get().answer(scans, context, out)) {
+            runWhole(pipeline, reader, out);
+        }
     }
 
     /** Runs a pipeline with these rows as one of its tables. */
@@ -127,11 +134,11 @@ final class PipelineRunner {
     private void runWhole(Pipeline pipeline, Scans.Reader reader, Sink out) {
         List<Step> steps = pipeline.steps();
         fillSideBySide(steps);
-        int empty = lastEmptyJoin(steps);
+        if (endsAtEmptyJoin(steps, out)) {
+            return;
+        }
         Optional<DeepOffset> deep = DeepOffset.of(pipeline, scans.isForced());
-        if (empty >= 0) {
-            context.open(steps.subList(empty, steps.size()), out).finish();
-        } else if (deep.isPresent()) {
+        if (deep.isPresent()) {
             deep.get().run(scans, context, reader, out);
         } else if (pipeline.source() instanceof Pipeline.Scan scan) {
             scans.run(
@@ -183,16 +190,17 @@ final class PipelineRunner {
         });
     }
 
-    /** The last join whose table has no keys and whose input therefore need not be read, or -1. */
-    private int lastEmptyJoin(List<Step> steps) {
+    /** The input of a join whose table has no keys need not be read. If there is one, it runs the steps from the last on, with no rows. */
+    private boolean endsAtEmptyJoin(List<Step> steps, Sink out) {
         for (int i = steps.size() - 1; i >= 0; i--) {
             if (steps.get(i) instanceof Step.Probe probe
                     && !table(probe.table()).mayMatch()
                     && !probe.keepsUnmatchedInput()) {
-                return i;
+                context.open(steps.subList(i, steps.size()), out).finish();
+                return true;
             }
         }
-        return -1;
+        return false;
     }
 
     private void feed(Pipeline.Source source, Sink sink) {

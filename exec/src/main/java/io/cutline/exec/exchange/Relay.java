@@ -52,6 +52,7 @@ public final class Relay {
     private final ExchangeManager exchanges;
     private final ExchangeManager.LocalWorker local;
     private final Executor merging;
+    private final Supplier<Memory> accounts;
     private final long pageBytes;
     private final FragmentCache<Held> kept;
 
@@ -65,6 +66,7 @@ public final class Relay {
         this.exchanges = exchanges;
         this.local = local;
         this.merging = merging;
+        this.accounts = accounts;
         this.pageBytes = pageBytes;
         kept = new FragmentCache<>(
                 (request, keys) -> hold(request, keys, accounts.get().within(request.memoryLimit())),
@@ -96,9 +98,11 @@ public final class Relay {
     private CompletableFuture<ScanReply> receive(String from, Request request) {
         List<KeyList> lists = request.scan.keys();
         CompletableFuture<ScanReply> reply = new CompletableFuture<>();
+        Memory arriving = accounts.get().within(request.scan.memoryLimit());
         exchanges
                 .translator
-                .soon(KeyLists.bytesOf(lists), () -> KeyLists.receive(lists, from, exchanges.translator))
+                .soon(KeyLists.bytesOf(lists), () -> KeyLists.receive(lists, from, exchanges.translator, arriving))
+                .whenComplete((_, _) -> arriving.close())
                 .thenCompose(keys -> {
                     if (keys.isEmpty() || reply.isDone()) {
                         return CompletableFuture.<ScanReply>completedFuture(new ScanReply.Untranslated());

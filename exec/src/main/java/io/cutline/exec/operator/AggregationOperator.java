@@ -1,6 +1,5 @@
 package io.cutline.exec.operator;
 
-import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.memory.Memory;
@@ -180,8 +179,7 @@ final class AggregationOperator extends Operator {
     public void finish() {
         distinct.values().forEach(AggregationOperator::finish);
         if (spilled == null) {
-            Runnable checkpoint = partitioned == null ? context.checkpoint() : CpuScheduler::checkpoint;
-            drain(some -> some.output(checkpoint), next);
+            drain(Groups::output, next);
         } else {
             spill();
             mergePartitions();

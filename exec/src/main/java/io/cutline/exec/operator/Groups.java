@@ -95,8 +95,8 @@ final class Groups {
     }
 
     /** What the step gives. */
-    Batch output(Runnable checkpoint) {
-        return step.phase().givesStates() ? states() : results(checkpoint);
+    Batch output() {
+        return step.phase().givesStates() ? states() : results();
     }
 
     void merge(Batch states) {
@@ -116,9 +116,9 @@ final class Groups {
         return new Batch(size(), columns);
     }
 
-    private Batch results(Runnable checkpoint) {
+    private Batch results() {
         List<Vector> columns = new ArrayList<>(index.rows().columns());
-        accumulators.forEach(accumulator -> columns.add(accumulator.result(size(), checkpoint)));
+        accumulators.forEach(accumulator -> columns.add(accumulator.result(size())));
         return new Batch(size(), columns);
     }
 

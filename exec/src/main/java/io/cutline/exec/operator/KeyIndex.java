@@ -90,9 +90,7 @@ final class KeyIndex {
     static long[] hash(Batch rows) {
         long[] hashOf = new long[rows.rows()];
         for (Vector column : rows.columns()) {
-            for (int row = 0; row < hashOf.length; row++) {
-                hashOf[row] = SeededHash.then(hashOf[row], SeededHash.of(column, row));
-            }
+            SeededHash.thenEach(hashOf, column);
         }
         return hashOf;
     }

@@ -7,13 +7,16 @@ import io.cutline.core.expr.WindowCall;
 import io.cutline.core.memory.Memory;
 import java.util.stream.IntStream;
 
-/** One call's values over some whole partitions. */
+/** One call's values over some whole partitions. They are asked for in order. */
 final class WindowFunction {
     private final WindowCall call;
     private final WindowRows rows;
 
     /** Null unless it is an aggregate. */
     private final FrameAggregate aggregate;
+
+    /** The row at which {@code ntile} last began to count. */
+    private int firstTiled = -1;
 
     WindowFunction(WindowCall call, WindowRows rows, Context context) {
         this.call = call;
@@ -49,7 +52,7 @@ final class WindowFunction {
             case DENSE_RANK -> rows.denseRank(row);
             case PERCENT_RANK -> (double) (rows.peersStart(row) - first) / (double) Math.max(1, size - 1);
             case CUME_DIST -> (double) (rows.peersEnd(row) - first) / (double) size;
-            case NTILE -> arg(0, (int) first) instanceof Long buckets ? bucket(row - first, size, buckets) : null;
+            case NTILE -> tile(row, size);
             case LAG, LEAD ->
                 arg(1, row) instanceof Long offset
                         ? neighbour(row, call.kind() == WindowCall.Kind.LAG ? -offset : offset)
@@ -66,6 +69,17 @@ final class WindowFunction {
 
     private Object arg(int number, int row) {
         return rows.batch().column(call.args().get(number)).get(row);
+    }
+
+    /** As in PostgreSQL, the buckets begin at the partition's first row whose argument is not NULL, and only that argument counts. */
+    private Long tile(int row, long size) {
+        if (firstTiled < rows.partitionStart(row)) {
+            if (arg(0, row) == null) {
+                return null;
+            }
+            firstTiled = row;
+        }
+        return bucket((long) row - firstTiled, size, (Long) arg(0, firstTiled));
     }
 
     /** Where the rows do not divide evenly, the first buckets have one more. */

@@ -7,13 +7,15 @@ import io.cutline.exec.keys.KeyField;
 public sealed interface KeyList {
     int table();
 
+    int count();
+
     Packed keys();
 
     /** @param keys a {@link KeyNumbers} */
     @Tag(0)
-    record Numbered(int table, KeyField field, Packed keys) implements KeyList {}
+    record Numbered(int table, KeyField field, int count, Packed keys) implements KeyList {}
 
     /** @param keys a {@link Vector} */
     @Tag(1)
-    record Spelled(int table, Packed keys) implements KeyList {}
+    record Spelled(int table, int count, Packed keys) implements KeyList {}
 }

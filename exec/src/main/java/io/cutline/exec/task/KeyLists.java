@@ -1,6 +1,7 @@
 package io.cutline.exec.task;
 
 import io.cutline.core.data.Vector;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.exec.keys.KeyField;
 import io.cutline.exec.keys.KeyNumbers;
 import io.cutline.exec.keys.Translator;
@@ -21,6 +22,11 @@ public final class KeyLists {
     /** As {@link Packed#isLarge}. It goes by the count, which is the same in every form. */
     private static final int MANY_KEYS = 1 << 17;
 
+    /** The number, and this node's code for it. */
+    private static final long BYTES_PER_NUMBER = 2 * Integer.BYTES;
+
+    private static final long BYTES_PER_STRING = 52;
+
     private final List<KeyList> asReceived;
     private final Map<Integer, Vector> byTable;
     private List<KeyList> spelled;
@@ -34,16 +40,21 @@ public final class KeyLists {
     public static KeyLists of(Map<Integer, Vector> byTable, IntFunction<KeyField> fields) {
         List<KeyList> lists = new ArrayList<>();
         byTable.forEach((table, keys) -> lists.add(new KeyList.Numbered(
-                table, fields.apply(table), Packed.encoded(KeyNumbers.CODEC, KeyNumbers.of(keys)))));
+                table, fields.apply(table), keys.size(), Packed.encoded(KeyNumbers.CODEC, KeyNumbers.of(keys)))));
         return new KeyLists(lists, byTable);
     }
 
-    /** Empty if the node that they came from must send them again, as text. It starts on the caller's thread. */
+    /**
+     * Empty if the node that they came from must send them again, as text. It starts on the caller's thread.
+     *
+     * @param memory is charged before any is decoded, and is left so
+     */
     public static CompletableFuture<Optional<KeyLists>> receive(
-            List<KeyList> lists, String from, Translator translator) {
+            List<KeyList> lists, String from, Translator translator, MemoryAccount memory) {
         if (lists.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.of(NONE));
         }
+        memory.add(lists.stream().mapToLong(KeyLists::bytesToDecode).sum());
         Map<Integer, CompletableFuture<Optional<Vector>>> arriving = new TreeMap<>();
         for (KeyList list : lists) {
             arriving.put(
@@ -61,6 +72,13 @@ public final class KeyLists {
                             ? Optional.of(new KeyLists(lists, byTable))
                             : Optional.empty();
                 });
+    }
+
+    /** A list that stays on its node is never encoded, and its sender is charged for it. */
+    private static long bytesToDecode(KeyList list) {
+        long encoded = list.keys().encodedSize();
+        long perKey = list instanceof KeyList.Numbered ? BYTES_PER_NUMBER : BYTES_PER_STRING;
+        return encoded == 0 ? 0 : 2 * encoded + perKey * list.count();
     }
 
     public static long bytesOf(List<KeyList> lists) {
@@ -87,7 +105,7 @@ public final class KeyLists {
 
     private List<KeyList> each(Function<Vector, Packed> pack) {
         List<KeyList> lists = new ArrayList<>();
-        byTable.forEach((table, keys) -> lists.add(new KeyList.Spelled(table, pack.apply(keys))));
+        byTable.forEach((table, keys) -> lists.add(new KeyList.Spelled(table, keys.size(), pack.apply(keys))));
         return lists;
     }
 

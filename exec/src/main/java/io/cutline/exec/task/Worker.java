@@ -34,6 +34,7 @@ public final class Worker implements AutoCloseable {
     private final ShardStore store;
     private final Translator translator;
     private final FragmentCache<HeldFragment> fragments;
+    private final Supplier<Memory> accounts;
     private final CpuScheduler cpu;
     private final long pageBytes;
     private final AtomicInteger running = new AtomicInteger();
@@ -50,11 +51,11 @@ public final class Worker implements AutoCloseable {
         this.sharedReaders = new SharedReaders(shards);
         this.store = store;
         this.translator = translator;
+        this.accounts = accounts;
         this.cpu = cpu;
         this.pageBytes = pageBytes;
         fragments = new FragmentCache<>(
-                (request, keys) -> new HeldFragment(
-                        request.fragment().orElseThrow(), keys, accounts.get().within(request.memoryLimit()), store),
+                (request, keys) -> new HeldFragment(request.fragment().orElseThrow(), keys, accountFor(request), store),
                 scheduler::nanoTime);
         scheduler.repeat(SWEEP_PAUSE, fragments::dropUnused);
         scheduler.repeat(SWEEP_PAUSE, sharedReaders::dropAll);
@@ -121,8 +122,7 @@ public final class Worker implements AutoCloseable {
         running.incrementAndGet();
         try {
             ScanTask.checkpoint(unwanted);
-            Optional<KeyLists> keys =
-                    CpuScheduler.await(KeyLists.receive(request.keys(), from.orElseGet(translator::self), translator));
+            Optional<KeyLists> keys = receiveKeys(request, from.orElseGet(translator::self));
             if (keys.isEmpty()) {
                 reply.complete(new ScanReply.Untranslated());
                 return;
@@ -142,6 +142,17 @@ public final class Worker implements AutoCloseable {
         } finally {
             running.decrementAndGet();
         }
+    }
+
+    /** From then on the fragment that takes them is charged. */
+    private Optional<KeyLists> receiveKeys(ScanRequest request, String from) {
+        try (Memory arriving = accountFor(request)) {
+            return CpuScheduler.await(KeyLists.receive(request.keys(), from, translator, arriving));
+        }
+    }
+
+    private Memory accountFor(ScanRequest request) {
+        return accounts.get().within(request.memoryLimit());
     }
 
     private ScanReply.Page page(

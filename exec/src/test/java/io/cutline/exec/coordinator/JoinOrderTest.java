@@ -2,7 +2,10 @@ package io.cutline.exec.coordinator;
 
 import static io.cutline.exec.coordinator.Plans.count;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
@@ -24,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -159,6 +163,41 @@ class JoinOrderTest {
 
         assertThat(estimate("n3", plan)).isBetween(150.0 * LINKS, 250.0 * LINKS);
         assertThat(requests).hasValue(0);
+    }
+
+    @Test
+    void aChainOfAHundredIsAnswered() {
+        run("n0", count(chain(100)), 300);
+    }
+
+    @Test
+    void theSearchCanBeStopped() {
+        List<Edge> edges =
+                IntStream.range(1, 12).mapToObj(i -> new Edge(0, A, i, A)).toList();
+        Plan plan = joined(
+                Stream.generate(() -> all("lumps")).limit(12).toList(),
+                edges,
+                IntStream.range(0, 12).boxed().toList());
+        Runnable stopSearching = () -> {
+            if (StackWalker.getInstance()
+                    .walk(frames ->
+                            frames.anyMatch(frame -> frame.getMethodName().equals("search")))) {
+                throw ErrorCode.CANCELLED.error("enough");
+            }
+        };
+
+        assertThatThrownBy(() -> Effort.under(
+                        stopSearching, () -> cluster.engine("n0").explain(cluster.query(plan, cluster.cut()))))
+                .hasMessage("enough");
+    }
+
+    private static Plan chain(int length) {
+        return joined(
+                Stream.generate(() -> all("hubs")).limit(length).toList(),
+                IntStream.range(1, length)
+                        .mapToObj(i -> new Edge(i - 1, B, i, A))
+                        .toList(),
+                IntStream.range(0, length).boxed().toList());
     }
 
     private static Plan selfJoin(String index, int column) {

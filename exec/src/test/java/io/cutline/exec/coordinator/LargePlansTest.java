@@ -7,11 +7,14 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.WindowCall;
 import io.cutline.exec.Execution;
 import io.cutline.plan.logical.Plan;
+import io.cutline.plan.logical.PlanSize;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,23 @@ class LargePlansTest {
         assertThatThrownBy(() -> rowsWhere(Collections.nCopies(20_000, doubled)))
                 .hasMessageContaining("query_memory");
         cluster.awaitIdle();
+    }
+
+    @Test
+    void soAreThoseInAndBelowSetFunctionsWindowsAndRecursion() {
+        Expr large = new Expr.Call(
+                Op.COALESCE, Type.TEXT, Collections.nCopies(20_000, Exprs.call(Op.APPEND, Type.TEXT, TEXT, TEXT)));
+        Plan below = new Plan.Project(ONE_ROW, List.of(large));
+        var cutoff = new Plan.Window.Cutoff(WindowCall.Kind.RANK, large);
+
+        assertThat(List.of(
+                        new Plan.Expand(below, List.of()),
+                        new Plan.Expand(ONE_ROW, List.of(large)),
+                        new Plan.Window(below, List.of(), List.of(), List.of(), Optional.empty()),
+                        new Plan.Window(ONE_ROW, List.of(), List.of(), List.of(), Optional.of(cutoff)),
+                        new Plan.Recursive(0, below, new Plan.WorkTable(0, below.types()), false),
+                        new Plan.Recursive(0, ONE_ROW, below, false)))
+                .allMatch(plan -> PlanSize.of(plan, List.of()).heapBytes() > 16 << 20);
     }
 
     @Test

@@ -4,25 +4,39 @@ import static io.cutline.exec.coordinator.Plans.count;
 import static io.cutline.exec.coordinator.Plans.join;
 import static io.cutline.exec.coordinator.Plans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.access.Limit;
+import io.cutline.core.cpu.Priority;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
 import io.cutline.exec.Execution;
+import io.cutline.exec.exchange.Branching;
+import io.cutline.exec.exchange.Relay;
 import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.exec.keys.Translator;
 import io.cutline.exec.task.KeyList;
+import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
+import io.cutline.exec.task.WorkerCalls;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What travels for a join on a stored keyword. Each supplier has two orders, and the coordinator has no shard. */
 class NumberedKeysTest {
@@ -114,6 +128,48 @@ class NumberedKeysTest {
         run(GROUPS, WANTED);
 
         assertThat(cluster.count("cutline.key_lists.untranslated")).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keysThatFindNoRoomAreRefusedBeforeTheyAreTranslated(boolean byARelay) throws IOException {
+        start(TestCluster.SETTINGS.with(new Branching(1, 2)));
+        List<Relay.Request> sent = new CopyOnWriteArrayList<>();
+        cluster.network.watchRequests((_, request) -> {
+            if (request instanceof Relay.Request relayed
+                    && !relayed.scan().keys().isEmpty()) {
+                sent.add(relayed);
+            }
+        });
+        run(INNER, 2 * WANTED);
+        cluster.awaitIdle();
+        Relay.Request was = sent.getFirst();
+        var scan = new ScanRequest(
+                UUID.randomUUID(),
+                was.scan().fragment(),
+                was.scan().keys(),
+                Optional.empty(),
+                was.scan().cursors(),
+                false,
+                60_000,
+                1,
+                Priority.NORMAL,
+                false,
+                Optional.of(new Limit(Limit.Resource.QUERY_MEMORY, 4 * WANTED, "tight")));
+        long translated = cluster.count("cutline.keys.translated");
+
+        Transport caller = cluster.transport("n3");
+        var reply = byARelay
+                ? caller.call(
+                        "n0",
+                        Rpc.of("join.relay", Rpc.Lane.QUERY, Relay.Request.class, ScanReply.class),
+                        new Relay.Request(scan, was.index(), was.uuid(), was.shape(), was.merge()),
+                        Duration.ofMinutes(1))
+                : caller.call("n0", WorkerCalls.SCAN, scan, Duration.ofMinutes(1));
+
+        assertThatThrownBy(reply::join).hasMessageContaining("role [tight]");
+        assertThat(cluster.count("cutline.keys.translated")).isEqualTo(translated);
+        cluster.awaitIdle();
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.rpc.Transport;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
@@ -191,6 +192,10 @@ public class TestCluster implements AutoCloseable {
             numbers.put(index.uuid(), new Cut.Numbers(0, seqNos));
         }
         return new Cut(1, numbers);
+    }
+
+    Transport transport(String node) {
+        return nodes.get(node).host().transport();
     }
 
     public QueryEngine engine(String node) {

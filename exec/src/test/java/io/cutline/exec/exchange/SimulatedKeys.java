@@ -97,17 +97,18 @@ final class SimulatedKeys {
 
     /** Says whether the worker could read the request's keys. */
     CompletableFuture<Boolean> receive(ScanRequest request, String from, Translator translator) {
-        return KeyLists.receive(request.keys(), from, translator).thenApply(lists -> {
-            for (KeyList list : lists.map(KeyLists::toKeepHere).orElse(List.of())) {
-                boolean numbered = request.keys().getFirst() instanceof KeyList.Numbered;
-                listsAsNumbers += numbered ? 1 : 0;
-                listsAsText += numbered || from.equals(translator.self()) ? 0 : 1;
-                if (!textsOf(list.keys().unpack(Vector.class)).equals(sent.get(request.scan()))) {
-                    mistakes.add(translator.self() + " read other keys than were sent");
-                }
-            }
-            return lists.isPresent();
-        });
+        return KeyLists.receive(request.keys(), from, translator, Memory.ofNode(Long.MAX_VALUE))
+                .thenApply(lists -> {
+                    for (KeyList list : lists.map(KeyLists::toKeepHere).orElse(List.of())) {
+                        boolean numbered = request.keys().getFirst() instanceof KeyList.Numbered;
+                        listsAsNumbers += numbered ? 1 : 0;
+                        listsAsText += numbered || from.equals(translator.self()) ? 0 : 1;
+                        if (!textsOf(list.keys().unpack(Vector.class)).equals(sent.get(request.scan()))) {
+                            mistakes.add(translator.self() + " read other keys than were sent");
+                        }
+                    }
+                    return lists.isPresent();
+                });
     }
 
     /** The page, with a column of keys after its rows. */

@@ -1,5 +1,6 @@
 package io.cutline.plan.physical;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.plan.logical.Plan;
@@ -52,6 +53,7 @@ final class JoinGraph {
         }
 
         private long membersIn(long set) {
+            Effort.step();
             long members = 0;
             for (int i = 0; i < owners.length; i++) {
                 members |= (owners[i] & set) == 0 ? 0 : 1L << i;
@@ -61,6 +63,7 @@ final class JoinGraph {
 
         /** The share of a member's rows that the keys of so many rows of another leave. */
         double passing(int member, int source, double rows) {
+            Effort.step();
             return columns[member].takesKeys() && Double.isFinite(rows)
                     ? values.passing(member, source, Math.min(rows, columns[source].rows()))
                     : 1;
@@ -278,6 +281,7 @@ final class JoinGraph {
 
     /** Walks outwards, since an earlier input has itself been filtered by those beyond it. A cycle is cut where it closes. */
     private double share(long inputs, long earlier, Edge except) {
+        Effort.spend(edges.size());
         double share = 1;
         for (Edge edge : edges) {
             if ((edge.inputs & inputs) == 0 || edge.equals(except)) {

@@ -1,5 +1,6 @@
 package io.cutline.plan.physical;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
@@ -146,6 +147,7 @@ final class JoinNest {
         List<BitSet> sets = new ArrayList<>();
         BitSet refusingNull = new BitSet();
         for (Plan.Join.Key key : keys) {
+            Effort.spend(sets.size());
             BitSet merged = new BitSet();
             merged.set(key.left());
             merged.set(key.right());
@@ -198,6 +200,7 @@ final class JoinNest {
     }
 
     Optional<Equal> equalityOf(int variable) {
+        Effort.spend(equals.size());
         return equals.stream()
                 .filter(equal -> equal.variables().contains(variable))
                 .findFirst();
@@ -251,6 +254,7 @@ final class JoinNest {
 
     /** Columns of a part. Once a join has compared its members, the first stands for them all. */
     private List<Integer> stillToCompare(Equal equal, Part part) {
+        Effort.spend(part.variables().size());
         List<Integer> columns = new ArrayList<>();
         long owners = 0;
         for (int variable : equal.variables()) {

@@ -1,5 +1,6 @@
 package io.cutline.plan.physical;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -107,6 +108,7 @@ final class JoinOrder {
     }
 
     private double share(long inputs, long earlier) {
+        Effort.step();
         return shares.computeIfAbsent(state(inputs, earlier), state -> graph.share(inputs, state.earlier()));
     }
 

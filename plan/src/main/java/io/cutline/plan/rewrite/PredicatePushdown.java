@@ -321,10 +321,10 @@ final class PredicatePushdown {
                 1 + arms.stream().mapToInt(Planned::depth).max().orElseThrow());
     }
 
-    /** A row may give none, so a condition that can fail stays above. */
+    /** As in PostgreSQL, even a condition that can fail comes first, since it may be what keeps the function from failing. */
     private Planned expand(Node.Expand expand, List<Expr> conditions) {
         BitSet results = Terms.variables(expand.results());
-        Predicate<Expr> stays = condition -> Terms.reads(condition, results) || Terms.isFragile(condition);
+        Predicate<Expr> stays = condition -> Terms.reads(condition, results);
         Planned input = plan(expand.input(), Lists.filter(conditions, stays.negate()));
         Plan plan = new Plan.Expand(input.plan(), Lists.map(expand.calls(), call -> byPosition(call, input.layout())));
         return filter(
@@ -335,9 +335,8 @@ final class PredicatePushdown {
     /** A condition on the partition's columns alone keeps or drops whole partitions. Any other would change what the functions see. */
     private Planned window(Node.Window window, List<Expr> conditions) {
         BitSet varying = Terms.variables(window.columns());
-        varying.andNot(Terms.variables(
-                Lists.filter(window.partition(), column -> !column.type().hasSpellings())));
-        Predicate<Expr> stays = condition -> Terms.reads(condition, varying) || Terms.isFragile(condition);
+        varying.andNot(Terms.variables(window.partition()));
+        Predicate<Expr> stays = condition -> Terms.reads(condition, varying) || Conditions.seesSpellings(condition);
         Planned input = plan(window.input(), Lists.filter(conditions, stays.negate()));
         Plan plan = new Plan.Window(
                 input.plan(),
