@@ -97,3 +97,13 @@ SELECT s.id, p.id FROM parts p JOIN sales s ON s.qty BETWEEN -p.part * 100000000
 SELECT s.id, p.id FROM parts p LEFT JOIN sales s ON s.qty < p.part * 1.5 AND s.code > p.label
 SELECT s.id, p.id FROM parts p JOIN sales s ON p.part <> 1 AND s.qty < 10 / (p.part - 1)
 error SELECT s.id, p.id FROM parts p JOIN sales s ON s.qty < p.part * 1000000000
+
+-- A key whose subquery reads one side
+SELECT m.id, s.id FROM makers m JOIN sales s ON m.id = CASE WHEN s.id IN (SELECT part FROM parts) THEN 0 ELSE s.id END
+SELECT m.id, s.id FROM makers m LEFT JOIN sales s ON s.id = (SELECT max(part) FROM parts WHERE id <= m.id) AND m.active
+SELECT m.id, s.id FROM makers m FULL JOIN sales s ON (SELECT count(*) FROM parts WHERE id < m.id) = (SELECT count(*) FROM parts WHERE id > s.id) AND s.paid
+SELECT m.id, s.id FROM makers m, sales s WHERE s.qty <> 0 AND m.id = (SELECT max(id / s.qty) FROM parts)
+SELECT m.id, s.id FROM makers m, sales s WHERE s.code <> 'm1' AND m.id = (SELECT id FROM makers WHERE code = s.code)
+SELECT m.id, s.id FROM makers m JOIN sales s ON m.id = (SELECT id FROM makers WHERE code = s.code) WHERE s.code <> 'm1'
+SELECT m.id, s.id FROM makers m LEFT JOIN sales s ON s.code <> 'm1' AND m.id = (SELECT id FROM makers WHERE code = s.code)
+SELECT m.id, s.id FROM sales s LEFT JOIN makers m ON s.code <> 'm1' AND m.id > (SELECT id FROM makers WHERE code = s.code)

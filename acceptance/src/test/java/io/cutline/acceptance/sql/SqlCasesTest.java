@@ -30,7 +30,9 @@ class SqlCasesTest {
             "names",
             "arrays",
             "windows",
-            "analytics");
+            "analytics",
+            "grouping-sets",
+            "input-order");
 
     static List<Layout> layouts() {
         return Layout.ALL.subList(0, 3);

@@ -208,6 +208,11 @@ public sealed interface Node {
     /** The order and the calls name their columns by variable. */
     record Window(Node input, List<Ref> partition, List<SortKey> order, List<WindowCall> calls, List<Ref> results)
             implements Node {
+        /** Whether a call fails on a count that is not positive. */
+        boolean isFragile() {
+            return calls.stream().anyMatch(call -> call.kind() == WindowCall.Kind.NTILE || call.kind() == WindowCall.Kind.NTH_VALUE);
+        }
+
         @Override
         public List<Ref> columns() {
             return Lists.concat(input.columns(), results);

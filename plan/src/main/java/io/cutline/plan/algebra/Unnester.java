@@ -52,9 +52,10 @@ public final class Unnester {
 
     /** The rows for which a condition is true. They may gain columns. */
     public static Node filter(Workspace workspace, Node rows, Expr condition) {
-        List<Expr> conjuncts = Exprs.conjuncts(condition);
+        SubqueryKeys keys = new SubqueryKeys(workspace, List.of(rows), condition);
+        List<Expr> conjuncts = Exprs.conjuncts(keys.condition());
         List<Expr> plain = Lists.filter(conjuncts, conjunct -> !workspace.hasSubquery(conjunct));
-        Unnester unnester = new Unnester(workspace, rows.where(plain));
+        Unnester unnester = new Unnester(workspace, keys.rows(rows).where(plain));
         List<Expr> nested = Lists.filter(conjuncts, workspace::hasSubquery);
         int guarded = 0;
         for (int i = 0; i < nested.size(); i++) {
@@ -68,27 +69,47 @@ public final class Unnester {
         return unnester.node;
     }
 
-    /** A join whose right side may read the left's columns. It cannot be FULL. */
-    public static Node lateral(Workspace workspace, Kind kind, Node left, Node right) {
-        if (kind == Kind.INNER
-                && right instanceof Node.Expand expand
-                && expand.input().equals(Node.oneRow())) {
-            return new Node.Expand(left, expand.calls(), expand.results());
+    /** A join as it is written. Unless it is FULL, its right side may read the left's columns. It may gain columns. */
+    public static Node joined(Workspace workspace, Kind kind, Node left, Node right, Expr condition) {
+        boolean lateral = workspace.reads(right).intersects(Terms.variables(left.columns()));
+        if (lateral && kind == Kind.INNER && right instanceof Node.Expand expand && expand.input().equals(Node.oneRow())) {
+            return filter(workspace, new Node.Expand(left, expand.calls(), expand.results()), condition);
         }
-        return new Decorrelator(workspace, left).open(right).joinedTo(kind, left);
+        Optional<Ordering> order = lateral ? Optional.of(Ordering.of(workspace, right)) : Optional.empty();
+        Node inner = order.map(Ordering::rows).orElse(right);
+        Node joined = kind == Kind.INNER
+                ? new Decorrelator(workspace, left).open(inner).joinedTo(kind, left)
+                : outerJoin(workspace, kind, left, inner, condition);
+        order.ifPresent(its -> workspace.noteLateralOrder(joined, its.keys()));
+        return kind == Kind.INNER ? filter(workspace, joined, condition) : joined;
+    }
+
+    private static Node outerJoin(Workspace workspace, Kind kind, Node left, Node right, Expr condition) {
+        SubqueryKeys keys = new SubqueryKeys(workspace, List.of(left, right), condition);
+        if (kind == Kind.LEFT) {
+            return leftJoin(workspace, keys.rows(left), keys.rows(right), keys.condition());
+        }
+        return workspace.hasSubquery(keys.condition())
+                ? fullJoin(workspace, keys.rows(left), keys.rows(right), keys.condition())
+                : new Node.Join(kind, keys.rows(left), keys.rows(right), keys.condition());
+    }
+
+    /** The condition becomes a filter on the right side that reads the left, which gives its subqueries rows to join. */
+    private static Node leftJoin(Workspace workspace, Node left, Node right, Expr condition) {
+        return new Decorrelator(workspace, left).open(filter(workspace, right, condition)).joinedTo(Kind.LEFT, left);
     }
 
     /**
      * A full join whose condition has a subquery: a left join, and then the right rows that it did not match. To evaluate the
      * condition again for those might give another answer.
      */
-    public static Node fullJoin(Workspace workspace, Node left, Node right, Expr condition) {
+    private static Node fullJoin(Workspace workspace, Node left, Node right, Expr condition) {
         Ref found = workspace.fresh(Type.BOOLEAN);
         Node marked = new Node.Project(
                 right,
                 Lists.concat(right.columns(), List.of(found)),
                 Lists.concat(right.columns(), List.of(Expr.TRUE)));
-        Node pairs = lateral(workspace, Kind.LEFT, left, filter(workspace, marked, condition));
+        Node pairs = leftJoin(workspace, left, marked, condition);
         BitSet read = workspace.reads(List.of(condition));
         List<Expr> identity = Terms.identity(Lists.filter(right.columns(), column -> read.get(column.index())));
         Node matched = workspace.project(new Node.Filter(pairs, found), identity);
@@ -112,6 +133,14 @@ public final class Unnester {
             return valuesOf(subquery.get()).get(subquery.get() instanceof Subquery.Scalar scalar ? scalar.column() : 0);
         }
         return expr instanceof Expr.Call call && workspace.hasSubquery(call) ? lazily(call) : expr;
+    }
+
+    /** As {@link #value}, but it is right only for the rows that meet these conditions. */
+    Expr valueWhere(List<Expr> conditions, Expr expr) {
+        guards = new Guards(conditions);
+        Expr value = value(expr);
+        guards = Guards.NONE;
+        return value;
     }
 
     /**

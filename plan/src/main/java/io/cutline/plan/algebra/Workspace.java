@@ -1,5 +1,6 @@
 package io.cutline.plan.algebra;
 
+import io.cutline.core.expr.SortKey;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
@@ -33,6 +34,8 @@ public final class Workspace {
     private final IdentityHashMap<Node, Boolean> repeatable = new IdentityHashMap<>();
     private final Set<Node> pinned = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Instants instants = new Instants();
+    private final IdentityHashMap<Node, List<SortKey>> lateralOrders = new IdentityHashMap<>();
+    private final BitSet arrivals = new BitSet();
     private int variables;
     private int literals;
     private long outerReads;
@@ -123,10 +126,44 @@ public final class Workspace {
         Boolean known = fragile.get(node);
         if (known == null) {
             known = node.expressions().stream().anyMatch(Terms::isFragile)
+                    || (node instanceof Node.Window window && window.isFragile())
                     || node.inputs().stream().anyMatch(this::isFragile);
             fragile.put(node, known);
         }
         return known;
+    }
+
+    /** Whether a subquery in it, or what leads up to one, can fail on a row for which its value is not used. */
+    boolean hasFragileSubquery(Expr expr) {
+        return Terms.isFragile(expr) || Exprs.anyMatch(expr, node -> subquery(node)
+                .filter(subquery -> isFragile(subquery.rows())
+                        || (subquery instanceof Subquery.Any any && any.comparisons().stream().anyMatch(each -> Terms.isFragile(each) || hasSubquery(each))))
+                .isPresent());
+    }
+
+    /** Whether a tree reads a variable of an enclosing query. */
+    public boolean isCorrelated(Node node) {
+        return listOfReads(node).length > 0;
+    }
+
+    /** A variable for numbers that rise in the order in which rows arrive. They may have gaps, so one count serves all outer rows. */
+    Ref freshArrival() {
+        Ref number = fresh(Type.BIGINT);
+        arrivals.set(number.index());
+        return number;
+    }
+
+    boolean isArrival(Ref variable) {
+        return arrivals.get(variable.index());
+    }
+
+    /** Says that a join was LATERAL, and in which order its right side gave the rows for one on the left. */
+    void noteLateralOrder(Node join, List<SortKey> keys) {
+        lateralOrders.put(join, keys);
+    }
+
+    Optional<List<SortKey>> lateralOrder(Node join) {
+        return Optional.ofNullable(lateralOrders.get(join));
     }
 
     /** Whether every run of a tree gives the very same rows. */
@@ -170,6 +207,9 @@ public final class Workspace {
             }
             for (Node input : node.inputs()) {
                 Arrays.stream(listOfReads(input)).forEach(read::set);
+            }
+            if (node instanceof Node.Recursive recursive) {
+                read.clear(recursive.id());
             }
             known = read.stream().toArray();
             outerReads += known.length;

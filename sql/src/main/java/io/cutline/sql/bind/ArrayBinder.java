@@ -35,22 +35,14 @@ final class ArrayBinder {
         return typing.array(terms.alike(items));
     }
 
-    /** The query's order becomes the aggregate's own, since a correlated subquery is not run in order. */
     Expr of(Output output) {
         if (output.names().size() != 1) {
             throw ErrorCode.SYNTAX_ERROR.error("subquery must return only one column");
         }
         Workspace workspace = binder.workspace();
         Node.Project selected = (Node.Project) output.rows();
-        List<SortKey> keys =
-                selected.input() instanceof Node.Sort sort && sort.partition().isEmpty() ? sort.keys() : List.of();
-        List<Expr> args = new ArrayList<>(selected.values());
-        List<SortKey> order = Lists.map(keys, key -> key.moved(variable -> {
-            args.add(Lists.filter(selected.input().columns(), column -> column.index() == variable).getFirst());
-            return args.size() - 1;
-        }));
-        Grouping all = new Grouping(binder, Names.NONE);
-        Expr array = all.measure(OrderedAggregates.gathering(args, order), false, null);
+        Grouping all = new Grouping(binder, Names.NONE, List.of());
+        Expr array = all.measure(OrderedAggregates.gathering(selected.values(), List.of()), false, null);
         Expr gathered = workspace.standIn(new Subquery.Scalar(workspace.project(all.aggregate(selected.input()), List.of(array)), 0));
         return Exprs.call(Op.COALESCE, array.type(), gathered, typing.array(List.of(), array.type()));
     }
@@ -67,7 +59,7 @@ final class ArrayBinder {
         Field element = array.with(binder.workspace().fresh(array.value().type().scalar()));
         // A pattern is matched against the padding too.
         Expr value = symbol.contains("~") ? left.value() : new Conversions(binder).compared(left, element);
-        Expr any = typing.any(test.all() ? opposite : symbol, binder.catalog().beside(array.object(), left.with(value)), array.value());
+        Expr any = typing.any(test.all() ? opposite : symbol, binder.catalog().beside(array.object(), left.with(terms.operand(value, element.value()))), array.value());
         return test.all() ? Exprs.not(any) : any;
     }
 

@@ -83,7 +83,7 @@ final class CallBinder {
         } else if (call.over() != null || WindowBinder.isWindowFunction(call.name())) {
             return new WindowBinder(binder, scope, operands::bind).function(call);
         } else if (call.name().equals("grouping")) {
-            return grouping(Lists.map(call.args(), operands::bind));
+            return grouping(call);
         }
         return new JsonBinder(binder, typing, scope).bind(call, this::spelled).orElseGet(() -> scalar(call));
     }
@@ -200,11 +200,24 @@ final class CallBinder {
         return Terms.isConstant(value) ? oid : typing.caseWhen(List.of(typing.isNull(value)), List.of(oid), oid);
     }
 
-    private Expr grouping(List<Expr> keys) {
-        if (scope.aggregates() == null) {
-            throw ErrorCode.GROUPING_ERROR.error("grouping operations are not allowed in ", scope.clause());
+    private Expr grouping(Term.Call call) {
+        int namedBefore = binder.namedSoFar();
+        List<Expr> keys = Lists.map(call.args(), operands::bind);
+        Scope owner = owner(namedBefore);
+        if (owner.aggregates() == null) {
+            throw ErrorCode.GROUPING_ERROR.error("grouping operations are not allowed in ", owner.clause());
         }
-        return scope.aggregates().absentKeys(keys);
+        // They must be bound as the owner's keys are.
+        return owner.aggregates().absentKeys(owner.equals(scope) ? keys : Lists.map(call.args(), new TermBinder(binder, owner)::bind));
+    }
+
+    /**
+     * An aggregate belongs to the innermost query whose columns it names, which need not be the one that it is written in. What a
+     * WITH query reads does not count, unless that query is written in the aggregate.
+     */
+    private Scope owner(int namedBefore) {
+        BitSet named = Terms.variables(binder.namedSince(namedBefore));
+        return scope.outwards().filter(level -> level.names().variables().intersects(named)).findFirst().orElse(scope);
     }
 
     private Expr aggregate(Term.Call call, Function<Term, Expr> terms) {
@@ -226,15 +239,9 @@ final class CallBinder {
                 .orElseGet(() -> result.apply(star ? typing.aggregate(call.name(), List.of()) : function(call, terms)));
     }
 
-    /** An aggregate belongs to the innermost query whose columns it names, which need not be the one that it is written in. */
     private Expr measure(Typing.Aggregate function, boolean distinct, Expr filter, int namedBefore) {
         List<Expr> inputs = Lists.concat(function.args(), filter == null ? List.of() : List.of(filter));
-        // What a WITH query reads does not count, unless that query is written in the aggregate.
-        BitSet named = Terms.variables(binder.namedSince(namedBefore));
-        Scope owner = scope.outwards()
-                .filter(level -> level.names().variables().intersects(named))
-                .findFirst()
-                .orElse(scope);
+        Scope owner = owner(namedBefore);
         BitSet read = binder.workspace().reads(inputs);
         if (scope.outwards()
                 .takeWhile(level -> !level.equals(owner))

@@ -218,18 +218,10 @@ final class FromBinder {
 
     private Node joined(JoinType type, Node left, Node right, Expr condition) {
         return switch (type) {
-            case INNER -> Unnester.filter(workspace, Unnester.lateral(workspace, Kind.INNER, left, right), condition);
-            case LEFT -> leftJoin(left, right, condition);
-            case RIGHT -> leftJoin(right, left, condition);
-            case FULL ->
-                workspace.hasSubquery(condition)
-                        ? Unnester.fullJoin(workspace, left, right, condition)
-                        : new Node.Join(Kind.FULL, left, right, condition);
+            case INNER -> Unnester.joined(workspace, Kind.INNER, left, right, condition);
+            case LEFT -> Unnester.joined(workspace, Kind.LEFT, left, right, condition);
+            case RIGHT -> joined(JoinType.LEFT, /* left= */ right, /* right= */ left, condition);
+            case FULL -> Unnester.joined(workspace, Kind.FULL, left, right, condition);
         };
-    }
-
-    /** The condition becomes a filter on the right side that reads the left, which gives its subqueries rows to join. */
-    private Node leftJoin(Node left, Node right, Expr condition) {
-        return Unnester.lateral(workspace, Kind.LEFT, left, Unnester.filter(workspace, right, condition));
     }
 }

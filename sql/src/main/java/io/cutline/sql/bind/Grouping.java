@@ -1,5 +1,6 @@
 package io.cutline.sql.bind;
 
+import io.cutline.plan.algebra.Ordering;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
@@ -37,7 +38,20 @@ import java.util.function.Function;
  */
 final class Grouping {
     /** @param filter null for every row */
-    private record Measure(Typing.Aggregate function, boolean distinct, Expr filter) {}
+    private record Measure(Typing.Aggregate function, boolean distinct, Expr filter) {
+        boolean followsInput() {
+            return function.kind() == AggregateCall.Kind.ARRAY_AGG && function.order().isEmpty();
+        }
+
+        Measure inOrder(Ordering order) {
+            if (!followsInput()) {
+                return this;
+            }
+            List<Expr> args = new ArrayList<>(function.args());
+            List<SortKey> keys = order.keysAmong(args);
+            return new Measure(OrderedAggregates.gathering(args, keys), distinct, filter);
+        }
+    }
 
     private final Workspace workspace;
     private final CatalogBinder catalog;
@@ -51,7 +65,10 @@ final class Grouping {
     private final SetCalls sets;
     private List<Set<Expr>> groupingSets = List.of(Set.of());
 
-    Grouping(Binder binder, Names names) {
+    private final boolean hasSets;
+
+    Grouping(Binder binder, Names names, List<Term> groupBy) {
+        this.hasSets = groupBy.stream().anyMatch(Term.GroupingSets.class::isInstance);
         this.workspace = binder.workspace();
         this.catalog = binder.catalog();
         this.windows = new Windows(workspace);
@@ -73,6 +90,28 @@ final class Grouping {
             throw ErrorCode.TOO_MANY_ARGUMENTS.error("GROUPING must have fewer than 32 arguments");
         }
         return masks.computeIfAbsent(asked, _ -> workspace.fresh(Type.INTEGER));
+    }
+
+    /** Whether a key can be NULL in some groups, so that it matters which key an expression is taken for. */
+    boolean hasSets() {
+        return hasSets;
+    }
+
+    /** The same value, as an expression that is not equal to it. */
+    static Expr disguised(Expr value) {
+        return Exprs.call(Op.COALESCE, value.type(), value);
+    }
+
+    /**
+     * An operator's operand. PostgreSQL has operators between integers of two sizes, and the like. The cast that is added here in
+     * their place must not be taken for a key.
+     */
+    Expr operand(Expr value, Type other) {
+        Type type = value.type();
+        boolean uncast = (type.isInteger() && other.isInteger())
+                || (type == Type.REAL && other.isNumber())
+                || ((type == Type.DATE || type.isTimestamp()) && (other.isTimestamp() || other == Type.INTERVAL));
+        return hasSets && uncast && type != other && !Terms.isConstant(value) ? disguised(value) : value;
     }
 
     Windows windows() {
@@ -121,6 +160,11 @@ final class Grouping {
             }
             return call;
         });
+        if (expanded.isPresent() && !sets.calls().isEmpty()
+                && Lists.concat(expanded.get().calls(), sets.calls()).stream().anyMatch(call -> Exprs.anyMatch(call, Expr.Param.class::isInstance))) {
+            // The parameters may stand for equal literals, which would make the two calls one.
+            throw ErrorCode.UNSUPPORTED.error("set-returning functions with parameters both in and outside GROUP BY are not supported");
+        }
         expanded.ifPresent(expand -> rowVariables.or(Terms.variables(expand.results())));
         written.forEach(this::groupBy);
         return expanded.isPresent() ? expanded.get() : rows;
@@ -133,8 +177,7 @@ final class Grouping {
 
     /** Fails if the value reads a column that varies within a group. */
     Expr overGroups(Expr value, int at) {
-        // Even a constant is NULL in a set that lacks it.
-        Expr grouped = groupingSets.size() > 1 && keys.containsKey(value) ? keys.get(value) : replaceKeys(value, new HashMap<>());
+        Expr grouped = replaceKeys(value, new HashMap<>());
         BitSet read = workspace.reads(List.of(grouped));
         names.tables().forEach((table, fields) -> {
             for (Field field : fields) {
@@ -153,28 +196,34 @@ final class Grouping {
     }
 
     Node aggregate(Node rows) {
+        // The groups' rows may be gathered in parts, which only keys put together again.
+        Optional<Ordering> order = measures.keySet().stream()
+                .filter(Measure::followsInput)
+                .findAny()
+                .map(_ -> Ordering.of(workspace, rows))
+                .filter(found -> found.isLost() || (found.whole() && !keys.isEmpty()))
+                .map(found -> found.byScalars(workspace));
         Projection inputs = new Projection(workspace);
         List<Ref> groupBy = List.copyOf(keys.values());
         keys.forEach(inputs::put);
         List<AggregateCall> calls = Lists.map(
-                List.copyOf(measures.keySet()),
-                measure -> new AggregateCall(
-                        measure.function().kind(),
-                        measure.function().type(),
-                        Lists.map(
-                                measure.function().args(),
-                                arg -> inputs.add(admitted(workspace, arg, measure.filter()))
-                                        .index()),
-                        measure.distinct(),
-                        measure.filter() == null
-                                ? -1
-                                : inputs.add(measure.filter()).index(),
-                        false,
-                        measure.function().order()));
+                List.copyOf(measures.keySet()), measure -> call(order.map(measure::inOrder).orElse(measure), inputs));
         List<Ref> results = List.copyOf(measures.values());
+        Node input = inputs.over(order.map(Ordering::rows).orElse(rows));
         return groupingSets.size() == 1 && masks.isEmpty()
-                ? new Node.Aggregate(inputs.over(rows), groupBy, calls, results)
-                : new GroupingSets(workspace, groupingSets, masks).aggregate(inputs.over(rows), keys, calls, results);
+                ? new Node.Aggregate(input, groupBy, calls, results)
+                : new GroupingSets(workspace, groupingSets, masks).aggregate(input, keys, calls, results);
+    }
+
+    private AggregateCall call(Measure measure, Projection inputs) {
+        return new AggregateCall(
+                measure.function().kind(),
+                measure.function().type(),
+                Lists.map(measure.function().args(), arg -> inputs.add(admitted(workspace, arg, measure.filter())).index()),
+                measure.distinct(),
+                measure.filter() == null ? -1 : inputs.add(measure.filter()).index(),
+                false,
+                measure.function().order());
     }
 
     /** {@code sum(a / b) FILTER (WHERE b <> 0)} must not divide by zero. */
@@ -188,7 +237,7 @@ final class Grouping {
      * @param replaced what has become of each subquery so far. One that is the left side of another stands in it twice
      */
     private Expr replaceKeys(Expr value, Map<Expr, Expr> replaced) {
-        if (keys.containsKey(value) && !Terms.isConstant(value)) {
+        if (keys.containsKey(value) && (hasSets || !Terms.isConstant(value))) {
             return keys.get(value);
         } else if (workspace.subquery(value).orElse(null) instanceof Subquery.Any any) {
             if (!replaced.containsKey(value)) {

@@ -1,5 +1,7 @@
 package io.cutline.sql.bind;
 
+import io.cutline.plan.algebra.Ordering;
+import java.util.HashMap;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
@@ -44,6 +46,9 @@ final class SelectBinder {
     /** For each column, where in {@link #values} it is. For a client that is an object's name, though rows are ordered by its oid. */
     private final List<Integer> positions = new ArrayList<>();
 
+    /** Where in {@link #values} the keys of grouping sets are. */
+    private final Map<Expr, Integer> setKeys = new HashMap<>();
+
     SelectBinder(Binder binder, Scope outer, Reader reader) {
         this.binder = binder;
         this.workspace = binder.workspace();
@@ -53,7 +58,7 @@ final class SelectBinder {
 
     Output select(Query.Select select, Query query) {
         Source from = new FromBinder(binder, outer).list(select.from());
-        Grouping grouping = new Grouping(binder, from.names());
+        Grouping grouping = new Grouping(binder, from.names(), select.groupBy());
         Scope scope = outer.nest(from.names(), grouping);
         TermBinder terms = new TermBinder(binder, scope);
         select.windows().forEach(grouping.windows()::define);
@@ -68,8 +73,11 @@ final class SelectBinder {
         grouping.requireRowValues(List.of(having), ErrorCode.WINDOWING_ERROR, "HAVING");
         values.forEach(grouping.sets()::requireUnconditional);
 
+        List<Expr> written = List.copyOf(values);
+        int setsSelected = grouping.sets().calls().size();
         Node rows = grouping.groupBy(
-                select.groupBy(), key -> groupKey(key, scope, terms), Unnester.filter(workspace, from.rows(), where));
+                select.groupBy(), key -> groupKey(key, written, scope, terms), Unnester.filter(workspace, from.rows(), where));
+        boolean expandedForGroups = grouping.sets().calls().size() < setsSelected;
         UnaryOperator<Expr> overRows = value -> value;
         if (grouping.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null) {
             for (int i = 0; i < values.size(); i++) {
@@ -90,17 +98,31 @@ final class SelectBinder {
             }
         }
         rows = grouping.windows().compute(rows, overRows);
+        if (!distinctOn.isEmpty() && !orderBy.isEmpty() && !expandedForGroups && areOnlySelected(grouping.sets(), distinctOn, orderBy)) {
+            // As in PostgreSQL, only the rows that DISTINCT ON keeps give their sets.
+            List<Expr> needed = Lists.concat(values, Lists.map(grouping.sets().calls(), overRows));
+            rows = firstOfEach(rows, needed, distinctOn, orderBy);
+            distinctOn = List.of();
+        }
         Optional<Node.Expand> expanded = grouping.sets().run(rows, values, overRows);
         if (expanded.isPresent()) {
             rows = expanded.get();
-            if (!orderBy.isEmpty() && !select.distinct()) {
+            if (!orderBy.isEmpty() && !select.distinct() && distinctOn.isEmpty()) {
                 // What one row gives stays in its order.
                 orderBy.add(new SortKey(values.size(), false, false));
                 values.add(expanded.get().results().getLast());
             }
         }
         rows = unnested(rows);
-        return sorted(select.distinct() ? distinct(rows) : rows, distinctOn, orderBy, query);
+        if (!distinctOn.isEmpty()) {
+            rows = firstOfEach(rows, Lists.map(positions, values::get), distinctOn, orderBy);
+        }
+        return sorted(select.distinct() ? distinct(rows) : rows, orderBy, query);
+    }
+
+    private boolean areOnlySelected(SetCalls sets, List<Integer> distinctOn, List<SortKey> orderBy) {
+        List<Integer> keys = Lists.concat(distinctOn, Lists.map(orderBy, SortKey::column));
+        return sets.areReadBy(values) && !sets.areReadBy(Lists.map(keys, values::get));
     }
 
     /** Orders and limits the rows of a set operation or of VALUES. */
@@ -109,7 +131,7 @@ final class SelectBinder {
         fields.forEach(field -> addColumn(field, 0));
         List<SortKey> orderBy =
                 orderBy(query, new TermBinder(binder, outer.nest(new Names(fields, Map.of()), "ORDER BY")));
-        return sorted(unnested(finished.rows()), List.of(), orderBy, query);
+        return sorted(unnested(finished.rows()), orderBy, query);
     }
 
     /** Joins the subqueries of the values to these rows. Names are looked up by one too, so not after the rows are sorted. */
@@ -173,7 +195,7 @@ final class SelectBinder {
     }
 
     /** Unlike ORDER BY, GROUP BY takes a name for a column of FROM before it takes it for a column of the result. */
-    private Expr groupKey(Term term, Scope scope, TermBinder terms) {
+    private Expr groupKey(Term term, List<Expr> written, Scope scope, TermBinder terms) {
         boolean namesInput = term instanceof Term.Name name
                 && name.parts().size() == 1
                 && Names.find(scope.names().fields(), name.parts().getFirst(), name.at())
@@ -183,6 +205,24 @@ final class SelectBinder {
         if (scope.aggregates().readsAggregate(List.of(key))) {
             throw new SqlException(
                     ErrorCode.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY", term.at());
+        }
+        return scope.aggregates().hasSets() ? keyOfSets(key, column.orElseGet(() -> written.indexOf(key))) : key;
+    }
+
+    /**
+     * Two equal columns are two keys, of which a set may lack one. And a constant is NULL only in the column that is the key.
+     *
+     * @param position in {@link #values}, or -1
+     */
+    private Expr keyOfSets(Expr value, int position) {
+        Expr key = position < 0 ? value : values.get(position);
+        while (setKeys.containsKey(key) ? setKeys.get(key) != position : key instanceof Expr.Literal) {
+            binder.step();
+            key = Grouping.disguised(key);
+        }
+        setKeys.put(key, position);
+        if (position >= 0) {
+            values.set(position, key);
         }
         return key;
     }
@@ -234,35 +274,55 @@ final class SelectBinder {
         return columns.over(rows).distinct();
     }
 
+    /** DISTINCT ON. Of the rows that tie, it keeps the one that comes first. */
+    private Node firstOfEach(Node rows, List<Expr> needed, List<Integer> distinctOn, List<SortKey> orderBy) {
+        Ordering input = Ordering.of(workspace, rows);
+        Projection columns = carrying(rows, needed);
+        List<Ref> groups = distinctOn.stream().map(values::get).map(columns::add).distinct().toList();
+        requireLeading(groups, computed(orderBy, columns), offsets.get(distinctOn.getFirst()));
+        List<SortKey> leading = Lists.concat(orderBy, Lists.map(distinctOn, key -> new SortKey(key, false, false)));
+        List<SortKey> keys = computed(input.keys().isEmpty() ? orderBy : Lists.concat(leading, input.keysAmong(values)), columns);
+        orderBy.stream().map(SortKey::column).distinct().forEach(key -> values.set(key, columns.add(values.get(key))));
+        return new Node.Sort(columns.over(input.rows()), groups, keys, Node.NO_LIMIT, new Expr.Literal(Type.BIGINT, 1L));
+    }
+
     /** Only the keys are computed before the sort, so that a LIMIT spares the other rows the rest. */
-    private Output sorted(Node rows, List<Integer> distinctOn, List<SortKey> orderBy, Query query) {
+    private Output sorted(Node rows, List<SortKey> orderBy, Query query) {
         List<Expr> selected = Lists.map(positions, values::get);
         Expr offset = count(query.offset(), "OFFSET");
         Expr limit = count(query.limit(), "LIMIT");
-        boolean ordered = !orderBy.isEmpty() || query.offset() != null || query.limit() != null;
-        if (!ordered && distinctOn.isEmpty()) {
+        Optional<Ordering> implied = orderBy.isEmpty() ? orderToRestore(rows, query) : Optional.empty();
+        if (orderBy.isEmpty() && implied.isEmpty() && !query.isOrderedOrCut()) {
             return new Output(rows, names, selected, objects);
         }
-        BitSet read = Terms.variables(selected);
-        Projection columns = new Projection(workspace).keep(Lists.filter(rows.columns(), c -> read.get(c.index())));
+        Projection columns = carrying(rows, selected);
+        List<SortKey> keys = computed(implied.map(order -> order.keysAmong(values)).orElse(orderBy), columns);
+        Node input = columns.over(implied.map(Ordering::rows).orElse(rows));
+        return new Output(new Node.Sort(input, List.of(), keys, offset, limit), names, selected, objects);
+    }
+
+    /** Without ORDER BY, the order of the input shows in what a LIMIT keeps and in what a client gets. */
+    private Optional<Ordering> orderToRestore(Node rows, Query query) {
+        if (!query.isOrderedOrCut() && reader != Reader.CLIENT) {
+            return Optional.empty();
+        }
+        return Optional.of(Ordering.of(workspace, rows))
+                .filter(order -> workspace.isCorrelated(rows) || (order.whole() && order.isLost()));
+    }
+
+    private Projection carrying(Node rows, List<Expr> needed) {
+        BitSet read = workspace.reads(needed);
+        return new Projection(workspace).keep(Lists.filter(rows.columns(), column -> read.get(column.index())));
+    }
+
+    /** The keys by their variables, each once. */
+    private List<SortKey> computed(List<SortKey> keys, Projection columns) {
         Map<Integer, SortKey> byVariable = new LinkedHashMap<>();
-        for (SortKey key : orderBy) {
+        for (SortKey key : keys) {
             int variable = columns.add(values.get(key.column())).index();
-            byVariable.putIfAbsent(variable, new SortKey(variable, key.descending(), key.nullsFirst()));
+            byVariable.putIfAbsent(variable, key.moved(_ -> variable));
         }
-        List<SortKey> keys = List.copyOf(byVariable.values());
-        List<Ref> groups = distinctOn.stream()
-                .map(values::get)
-                .map(columns::add)
-                .distinct()
-                .toList();
-        Node sorted = columns.over(rows);
-        if (!groups.isEmpty()) {
-            requireLeading(groups, keys, offsets.get(distinctOn.getFirst()));
-            sorted = new Node.Sort(sorted, groups, keys, Node.NO_LIMIT, new Expr.Literal(Type.BIGINT, 1L));
-        }
-        return new Output(
-                ordered ? new Node.Sort(sorted, List.of(), keys, offset, limit) : sorted, names, selected, objects);
+        return List.copyOf(byVariable.values());
     }
 
     private static void requireLeading(List<Ref> groups, List<SortKey> keys, int at) {

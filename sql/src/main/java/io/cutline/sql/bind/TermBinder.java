@@ -266,8 +266,9 @@ final class TermBinder {
         // To PostgreSQL an outer query's column is as a constant here, and so is a subquery that names none of this
         // query's.
         BitSet own = scope.names().variables();
+        Expr sought = values.getFirst();
         return typing.in(
-                values.getFirst(),
+                operand(sought, values.stream().filter(item -> item.type() != sought.type() && item.type() != Type.UNKNOWN).findFirst().orElse(sought)),
                 values.subList(1, values.size()),
                 item -> !Terms.variables(named.get(item + 1)).intersects(own));
     }
@@ -359,8 +360,8 @@ final class TermBinder {
             // A pattern is matched against the padding too.
             Expr value = typing.operator(
                     symbol,
-                    symbol.contains("~") ? first.value() : conversions.converted(first),
-                    conversions.converted(second));
+                    symbol.contains("~") ? first.value() : operand(conversions.converted(first), second.value()),
+                    operand(conversions.converted(second), first.value()));
             if (!first.value().type().isArray() && !second.value().type().isArray()) {
                 requireNoOid("operator " + symbol, List.of(left, right));
             }
@@ -402,10 +403,15 @@ final class TermBinder {
         return Lists.map(Lists.map(terms, this::field), item -> item.with(withNow(item.value())));
     }
 
+    /** One side of an operator. */
+    Expr operand(Expr value, Expr other) {
+        return scope.aggregates() == null ? value : scope.aggregates().operand(value, other.type());
+    }
+
     List<Expr> comparable(Field left, Field right) {
         return List.of(
-                binder.catalog().beside(right.object(), left.with(conversions.compared(left, right))),
-                binder.catalog().beside(left.object(), right.with(conversions.compared(right, left))));
+                binder.catalog().beside(right.object(), left.with(operand(conversions.compared(left, right), right.value()))),
+                binder.catalog().beside(left.object(), right.with(operand(conversions.compared(right, left), left.value()))));
     }
 
     private List<Expr> compare(String symbol, List<Field> left, List<Field> right) {

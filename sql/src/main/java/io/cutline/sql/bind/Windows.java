@@ -1,5 +1,9 @@
 package io.cutline.sql.bind;
 
+import io.cutline.core.expr.WindowCall.Bound.Side;
+import io.cutline.core.expr.WindowCall.Frame;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.plan.algebra.Ordering;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
@@ -22,7 +26,32 @@ import java.util.function.UnaryOperator;
 /** The window functions of one SELECT. Until they are computed, each is a variable. */
 final class Windows {
     /** A call and its window, whose columns are positions in {@code inputs}. */
-    record Use(List<Expr> inputs, List<Integer> partition, List<SortKey> order, WindowCall call) {}
+    record Use(List<Expr> inputs, List<Integer> partition, List<SortKey> order, WindowCall call) {
+        /** Whether it has no ORDER BY, and yet its result depends on the order of the rows. */
+        boolean followsInput() {
+            return order.isEmpty() && switch (call.kind()) {
+                case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
+                case ROW_NUMBER, NTILE, LAG, LEAD -> true;
+                case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> keepsPeers();
+                case AGGREGATE -> keepsPeers()
+                        && (call.frame().unit() == Frame.Unit.ROWS || call.aggregate().orElseThrow().kind() == AggregateCall.Kind.ARRAY_AGG);
+            };
+        }
+
+        private boolean keepsPeers() {
+            return call.frame().exclusion() == Frame.Exclusion.NONE || call.frame().exclusion() == Frame.Exclusion.CURRENT_ROW;
+        }
+
+        /** The call, for rows that are given an order. Without one all are peers, so any range is the whole partition. */
+        WindowCall byRows() {
+            Frame all = new Frame(
+                    Frame.Unit.ROWS,
+                    new WindowCall.Bound(Side.UNBOUNDED_PRECEDING, List.of()),
+                    new WindowCall.Bound(Side.UNBOUNDED_FOLLOWING, List.of()),
+                    call.frame().exclusion());
+            return call.frame().unit() == Frame.Unit.ROWS ? call : new WindowCall(call.kind(), call.type(), call.args(), call.aggregate(), all);
+        }
+    }
 
     /** Calls that have the same one share a sort. */
     private record Arrangement(List<Ref> partition, List<SortKey> order) {}
@@ -87,17 +116,24 @@ final class Windows {
         if (uses.isEmpty()) {
             return rows;
         }
-        Projection columns = new Projection(workspace).keep(rows.columns());
+        Optional<Ordering> implied = uses.keySet().stream()
+                .filter(Use::followsInput)
+                .findAny()
+                .map(_ -> Ordering.of(workspace, rows))
+                .filter(order -> order.isLost() || (!order.keys().isEmpty() && uses.keySet().stream().anyMatch(use -> use.followsInput() && !use.partition().isEmpty())));
+        Node source = implied.map(Ordering::rows).orElse(rows);
+        Projection columns = new Projection(workspace).keep(source.columns());
         Map<Arrangement, Map<Ref, WindowCall>> arranged = new LinkedHashMap<>();
         uses.forEach((use, result) -> {
             List<Ref> inputs = Lists.map(use.inputs(), input -> columns.add(overRows.apply(input)));
             IntUnaryOperator variable = position -> inputs.get(position).index();
+            boolean follows = implied.isPresent() && use.followsInput();
             var arrangement = new Arrangement(
-                    Lists.map(use.partition(), inputs::get), Lists.map(use.order(), key -> key.moved(variable)));
+                    Lists.map(use.partition(), inputs::get), follows ? implied.get().keys() : Lists.map(use.order(), key -> key.moved(variable)));
             arranged.computeIfAbsent(arrangement, _ -> new LinkedHashMap<>())
-                    .put(result, use.call().moved(variable));
+                    .put(result, (follows ? use.byRows() : use.call()).moved(variable));
         });
-        Node computed = columns.over(rows);
+        Node computed = columns.over(source);
         for (var each : arranged.entrySet()) {
             computed = new Node.Window(
                     computed,

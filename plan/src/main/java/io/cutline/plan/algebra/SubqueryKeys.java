@@ -1,0 +1,112 @@
+package io.cutline.plan.algebra;
+
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.plan.logical.Plan.Join.Kind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+
+/**
+ * In {@code a.k = CASE WHEN b.k IN (query) ...} the subquery reads one table. Joined to the product of both, it would leave their
+ * join without a key. So it is joined to its own table first, unless an equality links the two anyway.
+ */
+public final class SubqueryKeys {
+    private final Workspace workspace;
+    private final List<Node> tables = new ArrayList<>();
+
+    /** The conditions on the product that have no subquery. */
+    private final List<Expr> plain = new ArrayList<>();
+
+    private final IdentityHashMap<Node, Unnester> extended = new IdentityHashMap<>();
+    private final Expr condition;
+
+    /** @param sides those whose product the condition is about */
+    public SubqueryKeys(Workspace workspace, List<Node> sides, Expr condition) {
+        this.workspace = workspace;
+        this.condition = workspace.hasSubquery(condition) ? withKeys(sides, Exprs.conjuncts(condition)) : condition;
+    }
+
+    /** The same condition, over the {@link #rows} of the sides. */
+    public Expr condition() {
+        return condition;
+    }
+
+    /** A side, with the columns that the condition needs. */
+    public Node rows(Node side) {
+        if (extended.containsKey(side)) {
+            return extended.get(side).node();
+        }
+        return extended.isEmpty() || !isProduct(side) ? side : side.withInputs(this::rows);
+    }
+
+    private boolean isProduct(Node node) {
+        return node instanceof Node.Filter
+                || (node instanceof Node.Join join && join.kind() == Kind.INNER && workspace.lateralOrder(join).isEmpty());
+    }
+
+    private void collect(Node node) {
+        if (isProduct(node)) {
+            node.inputs().forEach(this::collect);
+            node.expressions().forEach(each -> plain.addAll(Exprs.conjuncts(each)));
+        } else {
+            tables.add(node);
+        }
+    }
+
+    private Expr withKeys(List<Node> sides, List<Expr> conjuncts) {
+        sides.forEach(this::collect);
+        plain.addAll(Lists.filter(conjuncts, conjunct -> !workspace.hasSubquery(conjunct)));
+        List<Expr> result = new ArrayList<>();
+        boolean first = true;
+        for (Expr conjunct : conjuncts) {
+            boolean nested = workspace.hasSubquery(conjunct);
+            result.add(nested && tables.size() > 1
+                            && (Terms.isEquality(conjunct) || Terms.isInequality(conjunct))
+                            && conjunct instanceof Expr.Call test
+                    ? Exprs.call(test.op(), test.type(), key(test.arg(0), test.arg(1), first), key(test.arg(1), test.arg(0), first))
+                    : conjunct);
+            first &= !nested;
+        }
+        return Exprs.and(result);
+    }
+
+    /** @param first whether no earlier subquery may be there to guard this one */
+    private Expr key(Expr operand, Expr other, boolean first) {
+        BitSet read = workspace.reads(List.of(operand));
+        List<Node> own = tablesOf(read);
+        List<Node> others = tablesOf(workspace.reads(List.of(other)));
+        if (!workspace.hasSubquery(operand) || own.size() != 1 || others.isEmpty()) {
+            return operand;
+        }
+        BitSet columns = Terms.variables(own.getFirst().columns());
+        if (linkedTo(columns).intersects(workspace.reads(List.of(other)))) {
+            return operand;
+        }
+        List<Expr> guards = Lists.filter(plain, each -> Terms.reads(each, columns));
+        List<Expr> local = Lists.filter(guards, each -> !Exprs.canFail(each) && tablesOf(Terms.variables(each)).size() == 1);
+        if (workspace.hasFragileSubquery(operand) && !(first && local.size() == guards.size())) {
+            return operand;
+        }
+        return extended.computeIfAbsent(own.getFirst(), table -> new Unnester(workspace, table)).valueWhere(local, operand);
+    }
+
+    private List<Node> tablesOf(BitSet variables) {
+        return Lists.filter(tables, table -> table.columns().stream().anyMatch(column -> variables.get(column.index())));
+    }
+
+    /** The columns of all the tables that equalities lead to from these. */
+    private BitSet linkedTo(BitSet columns) {
+        BitSet linked = (BitSet) columns.clone();
+        List<Expr> unused = Lists.filter(plain, Terms::isEquality);
+        while (true) {
+            List<Expr> links = Lists.filter(unused, equality -> Terms.reads(equality, linked));
+            if (links.isEmpty()) {
+                return linked;
+            }
+            unused = Lists.filter(unused, equality -> !Terms.reads(equality, linked));
+            tablesOf(Terms.variables(links)).forEach(table -> linked.or(Terms.variables(table.columns())));
+        }
+    }
+}
