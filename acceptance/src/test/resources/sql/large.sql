@@ -31,3 +31,11 @@ SELECT DISTINCT ON (amount) amount, id FROM events ORDER BY amount, code DESC, i
 SELECT band, id FROM (SELECT band, id, rank() OVER (PARTITION BY band ORDER BY nullif(id / 9000, 7) DESC NULLS LAST) AS r FROM owners) d WHERE r = 1
 SELECT e.id % 3 = 0, e.code LIKE 'o1%', count(*) FILTER (WHERE e.code > 'o5' OR e.code IS NULL), sum(e.amount * 2 - 1) FROM events e GROUP BY 1, 2
 SELECT date_trunc('week', t), extract(dow FROM t), t::date, count(*), sum(extract(hour FROM t)), min(date_trunc('hour', t)), sum(extract(second FROM t)) FROM (SELECT timestamp '1969-12-20' + nullif(id, 5) * interval '31.5 seconds' AS t FROM events) d GROUP BY 1, 2, 3
+-- None of these may try every pair of rows.
+SELECT count(*) FROM events JOIN generate_series(1, 90000) g ON g = id
+SELECT count(*) FROM events JOIN unnest(string_to_array(repeat('x,', 90000) || 'o7', ',')) u (code) USING (code)
+SELECT count(*) FROM events JOIN unnest(?{texts o7,o8} || string_to_array(repeat('x,', 90000), ',')::varchar[], ?{ints 1,2}) u (code, tier) USING (code)
+SELECT count(*) FROM events e JOIN owners o ON e.id = CASE WHEN o.id IN (SELECT band FROM owners) THEN -1 ELSE o.id END
+SELECT count(*) FROM events e, owners o WHERE e.id + (EXISTS (SELECT FROM owners WHERE num = e.id))::int = o.id
+SELECT count(o.id) FROM events e LEFT JOIN owners o ON o.id = e.id + (e.id IN (SELECT num FROM owners))::int
+SELECT count(*) FROM events e FULL JOIN owners o ON o.id = (SELECT id FROM owners WHERE id = 1) + e.id
