@@ -214,7 +214,9 @@ final class Domain {
                         window,
                         in -> new Node.Window(
                                 in.rows(),
-                                workspace.isArrival(window.results().getFirst()) ? List.of() : Lists.concat(window.partition(), in.tag()),
+                                workspace.isArrival(window.results().getFirst())
+                                        ? List.of()
+                                        : Lists.concat(window.partition(), in.tag()),
                                 window.order(),
                                 window.calls(),
                                 window.results()));

@@ -210,7 +210,8 @@ public sealed interface Node {
             implements Node {
         /** Whether a call fails on a count that is not positive. */
         boolean isFragile() {
-            return calls.stream().anyMatch(call -> call.kind() == WindowCall.Kind.NTILE || call.kind() == WindowCall.Kind.NTH_VALUE);
+            return calls.stream()
+                    .anyMatch(call -> call.kind() == WindowCall.Kind.NTILE || call.kind() == WindowCall.Kind.NTH_VALUE);
         }
 
         @Override

@@ -47,7 +47,11 @@ final class OrderFinder {
             case Node.Values values -> listed(values);
             case Node.Sort sort -> sorted(sort);
             case Node.Window window ->
-                new Ordering(node, Lists.concat(ascending(window.partition()), window.order()), false, !workspace.isCorrelated(node));
+                new Ordering(
+                        node,
+                        Lists.concat(ascending(window.partition()), window.order()),
+                        false,
+                        !workspace.isCorrelated(node));
             case Node.Recursive _ -> asTheyArrive(node, false);
             case Node.Filter(Node input, Expr condition) -> above(input, rows -> new Node.Filter(rows, condition));
             case Node.Gate(Node input, Node reached) -> above(input, rows -> new Node.Gate(rows, reached));
@@ -104,7 +108,8 @@ final class OrderFinder {
         Frame frame = new Frame(Frame.Unit.ROWS, current, current, Frame.Exclusion.NONE);
         var call = new WindowCall(WindowCall.Kind.ROW_NUMBER, Type.BIGINT, List.of(), Optional.empty(), frame);
         List<Ref> results = List.of(number);
-        return new Ordering(new Node.Window(rows, List.of(), keys, List.of(call), results), ascending(results), whole, kept);
+        return new Ordering(
+                new Node.Window(rows, List.of(), keys, List.of(call), results), ascending(results), whole, kept);
     }
 
     private Ordering projected(Node.Project project) {
@@ -123,7 +128,8 @@ final class OrderFinder {
 
     private Ordering expanded(Node.Expand expand) {
         Ordering order = above(expand.input(), rows -> new Node.Expand(rows, expand.calls(), expand.results()));
-        List<SortKey> keys = Lists.concat(order.keys(), ascending(List.of(expand.results().getLast())));
+        List<SortKey> keys =
+                Lists.concat(order.keys(), ascending(List.of(expand.results().getLast())));
         return new Ordering(order.rows(), keys, order.whole(), order.kept());
     }
 
@@ -131,7 +137,8 @@ final class OrderFinder {
     private Ordering joined(Node.Join join) {
         Ordering left = find(join.left());
         Optional<List<SortKey>> lateral = workspace.lateralOrder(join);
-        boolean subquery = join.kind() == Kind.SEMI || join.kind() == Kind.ANTI || join.right() instanceof Node.Aggregate;
+        boolean subquery =
+                join.kind() == Kind.SEMI || join.kind() == Kind.ANTI || join.right() instanceof Node.Aggregate;
         Ordering right = subquery || lateral.isPresent()
                 ? new Ordering(join.right(), lateral.orElse(List.of()), true, false)
                 : find(join.right());
@@ -142,8 +149,13 @@ final class OrderFinder {
         if (!oneSided && keys.size() > MOST_COMBINED_KEYS) {
             return new Ordering(rows, left.keys(), false, false);
         }
-        boolean constant = join.right() instanceof Node.Aggregate total && total.groupBy().isEmpty();
-        return new Ordering(rows, keys, left.whole() && right.whole() && (oneSided || lateral.isPresent()), left.kept() && constant);
+        boolean constant =
+                join.right() instanceof Node.Aggregate total && total.groupBy().isEmpty();
+        return new Ordering(
+                rows,
+                keys,
+                left.whole() && right.whole() && (oneSided || lateral.isPresent()),
+                left.kept() && constant);
     }
 
     private Ordering inTurn(Node.Union union) {
@@ -163,7 +175,8 @@ final class OrderFinder {
                 values.set(next++, order.column(key));
             }
             List<Ref> own = union.arms().get(arms.size()).columns();
-            arms.add(new Node.Project(order.rows(), Lists.concat(own, workspace.fresh(added)), Lists.concat(own, values)));
+            arms.add(new Node.Project(
+                    order.rows(), Lists.concat(own, workspace.fresh(added)), Lists.concat(own, values)));
         }
         boolean kept = orders.stream().allMatch(Ordering::kept) && !workspace.isCorrelated(union);
         return new Ordering(new Node.Union(Lists.concat(union.columns(), added), arms), keys, false, kept);

@@ -1,7 +1,7 @@
 package io.cutline.plan.algebra;
 
-import io.cutline.core.expr.Expr;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.SortKey;
 import java.util.List;
@@ -26,7 +26,8 @@ public record Ordering(Node rows, List<SortKey> keys, boolean whole, boolean kep
     }
 
     Ref column(SortKey key) {
-        return Lists.filter(rows.columns(), column -> column.index() == key.column()).getFirst();
+        return Lists.filter(rows.columns(), column -> column.index() == key.column())
+                .getFirst();
     }
 
     /** The keys by their positions among these values, to which any that are missing are added. */

@@ -12,7 +12,7 @@ import java.util.List;
  * In {@code a.k = CASE WHEN b.k IN (query) ...} the subquery reads one table. Joined to the product of both, it would leave their
  * join without a key. So it is joined to its own table first, unless an equality links the two anyway.
  */
-public final class SubqueryKeys {
+final class SubqueryKeys {
     private final Workspace workspace;
     private final List<Node> tables = new ArrayList<>();
 
@@ -23,18 +23,18 @@ public final class SubqueryKeys {
     private final Expr condition;
 
     /** @param sides those whose product the condition is about */
-    public SubqueryKeys(Workspace workspace, List<Node> sides, Expr condition) {
+    SubqueryKeys(Workspace workspace, List<Node> sides, Expr condition) {
         this.workspace = workspace;
         this.condition = workspace.hasSubquery(condition) ? withKeys(sides, Exprs.conjuncts(condition)) : condition;
     }
 
     /** The same condition, over the {@link #rows} of the sides. */
-    public Expr condition() {
+    Expr condition() {
         return condition;
     }
 
     /** A side, with the columns that the condition needs. */
-    public Node rows(Node side) {
+    Node rows(Node side) {
         if (extended.containsKey(side)) {
             return extended.get(side).node();
         }
@@ -43,7 +43,9 @@ public final class SubqueryKeys {
 
     private boolean isProduct(Node node) {
         return node instanceof Node.Filter
-                || (node instanceof Node.Join join && join.kind() == Kind.INNER && workspace.lateralOrder(join).isEmpty());
+                || (node instanceof Node.Join join
+                        && join.kind() == Kind.INNER
+                        && workspace.lateralOrder(join).isEmpty());
     }
 
     private void collect(Node node) {
@@ -62,11 +64,17 @@ public final class SubqueryKeys {
         boolean first = true;
         for (Expr conjunct : conjuncts) {
             boolean nested = workspace.hasSubquery(conjunct);
-            result.add(nested && tables.size() > 1
-                            && (Terms.isEquality(conjunct) || Terms.isInequality(conjunct))
-                            && conjunct instanceof Expr.Call test
-                    ? Exprs.call(test.op(), test.type(), key(test.arg(0), test.arg(1), first), key(test.arg(1), test.arg(0), first))
-                    : conjunct);
+            result.add(
+                    nested
+                                    && tables.size() > 1
+                                    && (Terms.isEquality(conjunct) || Terms.isInequality(conjunct))
+                                    && conjunct instanceof Expr.Call test
+                            ? Exprs.call(
+                                    test.op(),
+                                    test.type(),
+                                    key(test.arg(0), test.arg(1), first),
+                                    key(test.arg(1), test.arg(0), first))
+                            : conjunct);
             first &= !nested;
         }
         return Exprs.and(result);
@@ -85,15 +93,20 @@ public final class SubqueryKeys {
             return operand;
         }
         List<Expr> guards = Lists.filter(plain, each -> Terms.reads(each, columns));
-        List<Expr> local = Lists.filter(guards, each -> !Exprs.canFail(each) && tablesOf(Terms.variables(each)).size() == 1);
+        List<Expr> local = Lists.filter(
+                guards,
+                each -> !Exprs.canFail(each)
+                        && tablesOf(Terms.variables(List.of(each))).size() == 1);
         if (workspace.hasFragileSubquery(operand) && !(first && local.size() == guards.size())) {
             return operand;
         }
-        return extended.computeIfAbsent(own.getFirst(), table -> new Unnester(workspace, table)).valueWhere(local, operand);
+        return extended.computeIfAbsent(own.getFirst(), table -> new Unnester(workspace, table))
+                .valueWhere(local, operand);
     }
 
     private List<Node> tablesOf(BitSet variables) {
-        return Lists.filter(tables, table -> table.columns().stream().anyMatch(column -> variables.get(column.index())));
+        return Lists.filter(
+                tables, table -> table.columns().stream().anyMatch(column -> variables.get(column.index())));
     }
 
     /** The columns of all the tables that equalities lead to from these. */

@@ -72,7 +72,10 @@ public final class Unnester {
     /** A join as it is written. Unless it is FULL, its right side may read the left's columns. It may gain columns. */
     public static Node joined(Workspace workspace, Kind kind, Node left, Node right, Expr condition) {
         boolean lateral = workspace.reads(right).intersects(Terms.variables(left.columns()));
-        if (lateral && kind == Kind.INNER && right instanceof Node.Expand expand && expand.input().equals(Node.oneRow())) {
+        if (lateral
+                && kind == Kind.INNER
+                && right instanceof Node.Expand expand
+                && expand.input().equals(Node.oneRow())) {
             return filter(workspace, new Node.Expand(left, expand.calls(), expand.results()), condition);
         }
         Optional<Ordering> order = lateral ? Optional.of(Ordering.of(workspace, right)) : Optional.empty();
@@ -96,7 +99,9 @@ public final class Unnester {
 
     /** The condition becomes a filter on the right side that reads the left, which gives its subqueries rows to join. */
     private static Node leftJoin(Workspace workspace, Node left, Node right, Expr condition) {
-        return new Decorrelator(workspace, left).open(filter(workspace, right, condition)).joinedTo(Kind.LEFT, left);
+        return new Decorrelator(workspace, left)
+                .open(filter(workspace, right, condition))
+                .joinedTo(Kind.LEFT, left);
     }
 
     /**

@@ -1,12 +1,12 @@
 package io.cutline.plan.algebra;
 
-import io.cutline.core.expr.SortKey;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.typing.Instants;
 import io.cutline.core.memory.MemoryAccount;
 import java.util.Arrays;
@@ -135,10 +135,15 @@ public final class Workspace {
 
     /** Whether a subquery in it, or what leads up to one, can fail on a row for which its value is not used. */
     boolean hasFragileSubquery(Expr expr) {
-        return Terms.isFragile(expr) || Exprs.anyMatch(expr, node -> subquery(node)
-                .filter(subquery -> isFragile(subquery.rows())
-                        || (subquery instanceof Subquery.Any any && any.comparisons().stream().anyMatch(each -> Terms.isFragile(each) || hasSubquery(each))))
-                .isPresent());
+        return Terms.isFragile(expr)
+                || Exprs.anyMatch(
+                        expr,
+                        node -> subquery(node)
+                                .filter(subquery -> isFragile(subquery.rows())
+                                        || (subquery instanceof Subquery.Any any
+                                                && any.comparisons().stream()
+                                                        .anyMatch(each -> Terms.isFragile(each) || hasSubquery(each))))
+                                .isPresent());
     }
 
     /** Whether a tree reads a variable of an enclosing query. */

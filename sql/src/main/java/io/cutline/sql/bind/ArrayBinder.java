@@ -6,7 +6,6 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
-import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.plan.algebra.Lists;
@@ -16,7 +15,6 @@ import io.cutline.plan.algebra.Workspace;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Binds the terms that make an array, or compare a value with its elements. */
@@ -43,7 +41,8 @@ final class ArrayBinder {
         Node.Project selected = (Node.Project) output.rows();
         Grouping all = new Grouping(binder, Names.NONE, List.of());
         Expr array = all.measure(OrderedAggregates.gathering(selected.values(), List.of()), false, null);
-        Expr gathered = workspace.standIn(new Subquery.Scalar(workspace.project(all.aggregate(selected.input()), List.of(array)), 0));
+        Expr gathered = workspace.standIn(
+                new Subquery.Scalar(workspace.project(all.aggregate(selected.input()), List.of(array)), 0));
         return Exprs.call(Op.COALESCE, array.type(), gathered, typing.array(List.of(), array.type()));
     }
 
@@ -53,13 +52,17 @@ final class ArrayBinder {
         if (!TermBinder.OPPOSITES.containsKey(symbol) && !symbol.matches("!?~~?\\*?")) {
             throw SqlException.unsupported(symbol + " with ANY or ALL", test.at());
         }
-        String opposite = TermBinder.OPPOSITES.getOrDefault(symbol, symbol.startsWith("!") ? symbol.substring(1) : "!" + symbol);
+        String opposite =
+                TermBinder.OPPOSITES.getOrDefault(symbol, symbol.startsWith("!") ? symbol.substring(1) : "!" + symbol);
         Field left = terms.field(test.left());
         Field array = terms.field(test.array());
         Field element = array.with(binder.workspace().fresh(array.value().type().scalar()));
         // A pattern is matched against the padding too.
         Expr value = symbol.contains("~") ? left.value() : new Conversions(binder).compared(left, element);
-        Expr any = typing.any(test.all() ? opposite : symbol, binder.catalog().beside(array.object(), left.with(terms.operand(value, element.value()))), array.value());
+        Expr any = typing.any(
+                test.all() ? opposite : symbol,
+                binder.catalog().beside(array.object(), left.with(terms.operand(value, element.value()))),
+                array.value());
         return test.all() ? Exprs.not(any) : any;
     }
 
@@ -74,21 +77,28 @@ final class ArrayBinder {
         Term operand = objects && cast.operand() instanceof Term.Text names ? spelledOut(names) : cast.operand();
         if (operand instanceof Term.Array array) {
             return typing.array(
-                    Lists.map(array.items(), item -> terms.cast(new Term.Cast(item, element, cast.modifiers(), cast.at()))), type);
+                    Lists.map(
+                            array.items(),
+                            item -> terms.cast(new Term.Cast(item, element, cast.modifiers(), cast.at()))),
+                    type);
         } else if (objects) {
             // Each name in it would be a subquery.
             return terms.unsupported(new Term.Unsupported(
                     "a cast of a column to " + element + "[] is not supported", List.of(operand), cast.at()));
         }
-        return typing.cast(type == Type.TEXT_ARRAY ? terms.named(operand) : terms.converted(operand), cast.type(), cast.modifiers());
+        return typing.cast(
+                type == Type.TEXT_ARRAY ? terms.named(operand) : terms.converted(operand),
+                cast.type(),
+                cast.modifiers());
     }
 
     private static Term.Array spelledOut(Term.Text names) {
         int at = names.at();
         return new Term.Array(
-                ((SqlArray) TextFormat.parse(Type.TEXT_ARRAY, names.value())).stream()
-                        .<Term>map(name -> name == null ? new Term.Null(at) : new Term.Text((String) name, at))
-                        .toList(),
+                ((SqlArray) TextFormat.parse(Type.TEXT_ARRAY, names.value()))
+                        .stream()
+                                .<Term>map(name -> name == null ? new Term.Null(at) : new Term.Text((String) name, at))
+                                .toList(),
                 at);
     }
 }

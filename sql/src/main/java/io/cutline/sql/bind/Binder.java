@@ -47,14 +47,19 @@ public final class Binder {
     private final Query outermost;
     private final BitSet workTablesRead = new BitSet();
 
-
     /** The columns that have been named so far, in turn. */
     private final List<Expr> named = new ArrayList<>();
 
     private int steps;
     private boolean otherText;
 
-    private Binder(Query query, ClusterState state, BaseTables tables, List<Type> parameters, Zone zone, MemoryAccount memory) {
+    private Binder(
+            Query query,
+            ClusterState state,
+            BaseTables tables,
+            List<Type> parameters,
+            Zone zone,
+            MemoryAccount memory) {
         this.memory = memory;
         this.workspace = new Workspace(memory);
         this.catalog = new CatalogBinder(this, name -> tables.find(name, state));

@@ -1,7 +1,5 @@
 package io.cutline.sql.bind;
 
-import io.cutline.sql.catalog.Definitions;
-import io.cutline.sql.bind.Names.Field;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
@@ -9,6 +7,8 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Terms;
+import io.cutline.sql.bind.Names.Field;
+import io.cutline.sql.catalog.Definitions;
 import io.cutline.sql.parse.Term;
 import java.util.BitSet;
 import java.util.List;
@@ -113,7 +113,8 @@ final class CallBinder {
         if (args.stream().noneMatch(arg -> arg.type().isArray())) {
             requireOidsTaken(call);
         }
-        if (call.name().equals("int4") && operands.objectOf(call.args().getFirst()).isOid()) {
+        if (call.name().equals("int4")
+                && operands.objectOf(call.args().getFirst()).isOid()) {
             return operands.cast(new Term.Cast(call.args().getFirst(), "int4", List.of(), call.at()));
         }
         return call.name().equals("pg_typeof")
@@ -146,7 +147,8 @@ final class CallBinder {
     }
 
     private void requireOidsTaken(Term.Call call) {
-        if (Stream.of(CHOOSE_AN_ARGUMENT, SPELL_OUT, KEEP_AN_OID, TAKE_AN_OID).noneMatch(names -> names.contains(call.name()))
+        if (Stream.of(CHOOSE_AN_ARGUMENT, SPELL_OUT, KEEP_AN_OID, TAKE_AN_OID)
+                        .noneMatch(names -> names.contains(call.name()))
                 && Definitions.function(call.name(), call.args().size()).isEmpty()) {
             operands.requireNoOid("function " + call.name(), call.args());
         }
@@ -208,7 +210,8 @@ final class CallBinder {
             throw ErrorCode.GROUPING_ERROR.error("grouping operations are not allowed in ", owner.clause());
         }
         // They must be bound as the owner's keys are.
-        return owner.aggregates().absentKeys(owner.equals(scope) ? keys : Lists.map(call.args(), new TermBinder(binder, owner)::bind));
+        return owner.aggregates()
+                .absentKeys(owner.equals(scope) ? keys : Lists.map(call.args(), new TermBinder(binder, owner)::bind));
     }
 
     /**
@@ -217,7 +220,10 @@ final class CallBinder {
      */
     private Scope owner(int namedBefore) {
         BitSet named = Terms.variables(binder.namedSince(namedBefore));
-        return scope.outwards().filter(level -> level.names().variables().intersects(named)).findFirst().orElse(scope);
+        return scope.outwards()
+                .filter(level -> level.names().variables().intersects(named))
+                .findFirst()
+                .orElse(scope);
     }
 
     private Expr aggregate(Term.Call call, Function<Term, Expr> terms) {

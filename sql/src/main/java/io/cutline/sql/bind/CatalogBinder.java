@@ -1,6 +1,5 @@
 package io.cutline.sql.bind;
 
-import io.cutline.plan.algebra.Terms;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
@@ -12,6 +11,7 @@ import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.Casts;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
+import io.cutline.plan.algebra.Terms;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.catalog.Definitions;
@@ -120,7 +120,7 @@ final class CatalogBinder {
                 view.rows(),
                 Lists.concat(Lists.map(relation.attributes(), Relation.Attribute::name), List.copyOf(given.keySet())),
                 values,
- Lists.map(values, value -> value.type() == Type.OID ? ObjectType.OID : ObjectType.NONE));
+                Lists.map(values, value -> value.type() == Type.OID ? ObjectType.OID : ObjectType.NONE));
     }
 
     private static Expr absent(Relation.Attribute column) {

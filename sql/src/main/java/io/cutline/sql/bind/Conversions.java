@@ -4,7 +4,6 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
-import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.parse.Declared;
@@ -43,7 +42,7 @@ final class Conversions {
     /** One side of a comparison. A literal takes the parameter's type, and so does a {@code varchar} beside a {@code char(n)}. */
     Expr compared(Field field, Field other) {
         boolean converts = switch (field.declared()) {
-                        case CHAR ->
+            case CHAR ->
                 other.value().type() == Type.UNKNOWN
                         ? isUnpadded(other.value())
                         : other.declared() != Declared.VARCHAR && !binder.hasOtherText();
@@ -56,15 +55,14 @@ final class Conversions {
     /** One of the values that must have one type. Of two kinds of text the first one wins. */
     Expr among(Field field, List<Field> all) {
         boolean converts = switch (field.declared()) {
-                        case CHAR, NAME -> isPlainText(all.getFirst()) && !binder.hasOtherText();
+            case CHAR, NAME -> isPlainText(all.getFirst()) && !binder.hasOtherText();
             case PLAIN, VARCHAR, OID -> false;
         };
         return converts ? converted(field) : kept(field);
     }
 
     private static boolean isLacking(Field field) {
-        return field.declared() == Declared.CHAR
-                || field.declared() == Declared.NAME;
+        return field.declared() == Declared.CHAR || field.declared() == Declared.NAME;
     }
 
     private static boolean isPlainText(Field field) {

@@ -1,6 +1,5 @@
 package io.cutline.sql.bind;
 
-import io.cutline.plan.algebra.Ordering;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
@@ -9,9 +8,11 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
+import io.cutline.plan.algebra.Ordering;
 import io.cutline.plan.algebra.Projection;
 import io.cutline.plan.algebra.Subquery;
 import io.cutline.plan.algebra.Terms;
@@ -40,7 +41,8 @@ final class Grouping {
     /** @param filter null for every row */
     private record Measure(Typing.Aggregate function, boolean distinct, Expr filter) {
         boolean followsInput() {
-            return function.kind() == AggregateCall.Kind.ARRAY_AGG && function.order().isEmpty();
+            return function.kind() == AggregateCall.Kind.ARRAY_AGG
+                    && function.order().isEmpty();
         }
 
         Measure inOrder(Ordering order) {
@@ -160,10 +162,13 @@ final class Grouping {
             }
             return call;
         });
-        if (expanded.isPresent() && !sets.calls().isEmpty()
-                && Lists.concat(expanded.get().calls(), sets.calls()).stream().anyMatch(call -> Exprs.anyMatch(call, Expr.Param.class::isInstance))) {
+        if (expanded.isPresent()
+                && !sets.calls().isEmpty()
+                && Lists.concat(expanded.get().calls(), sets.calls()).stream()
+                        .anyMatch(call -> Exprs.anyMatch(call, Expr.Param.class::isInstance))) {
             // The parameters may stand for equal literals, which would make the two calls one.
-            throw ErrorCode.UNSUPPORTED.error("set-returning functions with parameters both in and outside GROUP BY are not supported");
+            throw ErrorCode.UNSUPPORTED.error(
+                    "set-returning functions with parameters both in and outside GROUP BY are not supported");
         }
         expanded.ifPresent(expand -> rowVariables.or(Terms.variables(expand.results())));
         written.forEach(this::groupBy);
@@ -207,7 +212,8 @@ final class Grouping {
         List<Ref> groupBy = List.copyOf(keys.values());
         keys.forEach(inputs::put);
         List<AggregateCall> calls = Lists.map(
-                List.copyOf(measures.keySet()), measure -> call(order.map(measure::inOrder).orElse(measure), inputs));
+                List.copyOf(measures.keySet()),
+                measure -> call(order.map(measure::inOrder).orElse(measure), inputs));
         List<Ref> results = List.copyOf(measures.values());
         Node input = inputs.over(order.map(Ordering::rows).orElse(rows));
         return groupingSets.size() == 1 && masks.isEmpty()
@@ -219,7 +225,10 @@ final class Grouping {
         return new AggregateCall(
                 measure.function().kind(),
                 measure.function().type(),
-                Lists.map(measure.function().args(), arg -> inputs.add(admitted(workspace, arg, measure.filter())).index()),
+                Lists.map(
+                        measure.function().args(),
+                        arg -> inputs.add(admitted(workspace, arg, measure.filter()))
+                                .index()),
                 measure.distinct(),
                 measure.filter() == null ? -1 : inputs.add(measure.filter()).index(),
                 false,

@@ -113,8 +113,8 @@ final class QueryBinder {
     private Output recursive(Query.With with, Scope outer) {
         Query query = with.query();
         // Until its columns are known, to read it is an error.
-        Map<String, Output> itself =
-                new HashMap<>(Map.of(with.name().table(), new Output(binder.newWorkTable(List.of()), List.of(), List.of())));
+        Map<String, Output> itself = new HashMap<>(
+                Map.of(with.name().table(), new Output(binder.newWorkTable(List.of()), List.of(), List.of())));
         Scope around = outer.nest(itself);
         if (!(query.body() instanceof Query.Compound(Query.Body first, List<Query.Step> steps))
                 || !steps.getLast().operator().name().startsWith("UNION")) {
@@ -131,7 +131,11 @@ final class QueryBinder {
         if (!binder.isRead(table)) {
             Unified arms = unify(List.of(fields(seed), fields(step)), "UNION", last.at());
             Node rows = combine(last.operator(), seed.rows(), step.rows(), arms.rows());
-            Output union = ordered(new Output(distinct ? rows.distinct() : rows, seed.names(), arms.objects()), query, scope, Reader.QUERY);
+            Output union = ordered(
+                    new Output(distinct ? rows.distinct() : rows, seed.names(), arms.objects()),
+                    query,
+                    scope,
+                    Reader.QUERY);
             // Its ORDER BY may have been the first to read it.
             if (!binder.isRead(table)) {
                 return union;
@@ -145,7 +149,8 @@ final class QueryBinder {
                     "a recursive reference must not be aggregated, in a subquery, or on the optional side of a join",
                     last.at());
         }
-        Unified unified = unify(List.of(fields(new Output(start, seed.names(), seed.objects())), fields(step)), "UNION", last.at());
+        Unified unified = unify(
+                List.of(fields(new Output(start, seed.names(), seed.objects())), fields(step)), "UNION", last.at());
         List<List<Expr>> typed = unified.rows();
         if (!typed.getFirst().equals(start.columns())) {
             throw new SqlException(
@@ -156,8 +161,9 @@ final class QueryBinder {
         }
         List<Ref> columns = holding(workspace.fresh(start.columns()), typed);
         return new Output(
-                new Node.Recursive(
-                        table.id(), columns, start, computed(step.rows(), typed.getLast()), distinct), seed.names(), unified.objects());
+                new Node.Recursive(table.id(), columns, start, computed(step.rows(), typed.getLast()), distinct),
+                seed.names(),
+                unified.objects());
     }
 
     /** Whether each of the node's rows can stem from one of the table's. */

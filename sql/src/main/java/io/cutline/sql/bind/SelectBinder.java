@@ -1,7 +1,5 @@
 package io.cutline.sql.bind;
 
-import io.cutline.plan.algebra.Ordering;
-import java.util.HashMap;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
@@ -9,6 +7,7 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.SortKey;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
+import io.cutline.plan.algebra.Ordering;
 import io.cutline.plan.algebra.Projection;
 import io.cutline.plan.algebra.Terms;
 import io.cutline.plan.algebra.Unnester;
@@ -21,6 +20,7 @@ import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,9 @@ final class SelectBinder {
         List<Expr> written = List.copyOf(values);
         int setsSelected = grouping.sets().calls().size();
         Node rows = grouping.groupBy(
-                select.groupBy(), key -> groupKey(key, written, scope, terms), Unnester.filter(workspace, from.rows(), where));
+                select.groupBy(),
+                key -> groupKey(key, written, scope, terms),
+                Unnester.filter(workspace, from.rows(), where));
         boolean expandedForGroups = grouping.sets().calls().size() < setsSelected;
         UnaryOperator<Expr> overRows = value -> value;
         if (grouping.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null) {
@@ -98,7 +100,10 @@ final class SelectBinder {
             }
         }
         rows = grouping.windows().compute(rows, overRows);
-        if (!distinctOn.isEmpty() && !orderBy.isEmpty() && !expandedForGroups && areOnlySelected(grouping.sets(), distinctOn, orderBy)) {
+        if (!distinctOn.isEmpty()
+                && !orderBy.isEmpty()
+                && !expandedForGroups
+                && areOnlySelected(grouping.sets(), distinctOn, orderBy)) {
             // As in PostgreSQL, only the rows that DISTINCT ON keeps give their sets.
             List<Expr> needed = Lists.concat(values, Lists.map(grouping.sets().calls(), overRows));
             rows = firstOfEach(rows, needed, distinctOn, orderBy);
@@ -278,12 +283,18 @@ final class SelectBinder {
     private Node firstOfEach(Node rows, List<Expr> needed, List<Integer> distinctOn, List<SortKey> orderBy) {
         Ordering input = Ordering.of(workspace, rows);
         Projection columns = carrying(rows, needed);
-        List<Ref> groups = distinctOn.stream().map(values::get).map(columns::add).distinct().toList();
+        List<Ref> groups = distinctOn.stream()
+                .map(values::get)
+                .map(columns::add)
+                .distinct()
+                .toList();
         requireLeading(groups, computed(orderBy, columns), offsets.get(distinctOn.getFirst()));
         List<SortKey> leading = Lists.concat(orderBy, Lists.map(distinctOn, key -> new SortKey(key, false, false)));
-        List<SortKey> keys = computed(input.keys().isEmpty() ? orderBy : Lists.concat(leading, input.keysAmong(values)), columns);
+        List<SortKey> keys =
+                computed(input.keys().isEmpty() ? orderBy : Lists.concat(leading, input.keysAmong(values)), columns);
         orderBy.stream().map(SortKey::column).distinct().forEach(key -> values.set(key, columns.add(values.get(key))));
-        return new Node.Sort(columns.over(input.rows()), groups, keys, Node.NO_LIMIT, new Expr.Literal(Type.BIGINT, 1L));
+        return new Node.Sort(
+                columns.over(input.rows()), groups, keys, Node.NO_LIMIT, new Expr.Literal(Type.BIGINT, 1L));
     }
 
     /** Only the keys are computed before the sort, so that a LIMIT spares the other rows the rest. */
@@ -296,7 +307,8 @@ final class SelectBinder {
             return new Output(rows, names, selected, objects);
         }
         Projection columns = carrying(rows, selected);
-        List<SortKey> keys = computed(implied.map(order -> order.keysAmong(values)).orElse(orderBy), columns);
+        List<SortKey> keys =
+                computed(implied.map(order -> order.keysAmong(values)).orElse(orderBy), columns);
         Node input = columns.over(implied.map(Ordering::rows).orElse(rows));
         return new Output(new Node.Sort(input, List.of(), keys, offset, limit), names, selected, objects);
     }

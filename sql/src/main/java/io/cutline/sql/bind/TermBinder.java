@@ -12,7 +12,6 @@ import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Subquery;
 import io.cutline.plan.algebra.Terms;
 import io.cutline.sql.bind.Names.Field;
-import io.cutline.sql.catalog.Definitions;
 import io.cutline.sql.parse.Declared;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
@@ -23,7 +22,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
@@ -86,7 +84,8 @@ final class TermBinder {
             case Term.Case choice -> objectAmong(outcomes(choice));
             case Term.Call call -> calls.objectOf(call);
             case Term.Array array -> objectAmong(array.items()).inArray();
-            case Term.ArrayOfRows array -> subquery(array.query()).objects().getFirst().inArray();
+            case Term.ArrayOfRows array ->
+                subquery(array.query()).objects().getFirst().inArray();
             case Term.Subscript subscript -> objectOf(subscript.array());
             default -> ObjectType.NONE;
         };
@@ -108,7 +107,10 @@ final class TermBinder {
 
     /** @param inOrder the fields as PostgreSQL goes through them for their type */
     private List<Expr> alike(List<Term> terms, List<Field> fields, List<Field> inOrder) {
-        ObjectType object = fields.stream().anyMatch(field -> field.value().type().isArray()) ? ObjectType.NONE : objectAmong(terms);
+        ObjectType object =
+                fields.stream().anyMatch(field -> field.value().type().isArray())
+                        ? ObjectType.NONE
+                        : objectAmong(terms);
         return Lists.map(
                 fields,
                 field -> binder.catalog()
@@ -268,7 +270,12 @@ final class TermBinder {
         BitSet own = scope.names().variables();
         Expr sought = values.getFirst();
         return typing.in(
-                operand(sought, values.stream().filter(item -> item.type() != sought.type() && item.type() != Type.UNKNOWN).findFirst().orElse(sought)),
+                operand(
+                        sought,
+                        values.stream()
+                                .filter(item -> item.type() != sought.type() && item.type() != Type.UNKNOWN)
+                                .findFirst()
+                                .orElse(sought)),
                 values.subList(1, values.size()),
                 item -> !Terms.variables(named.get(item + 1)).intersects(own));
     }
@@ -287,7 +294,9 @@ final class TermBinder {
     }
 
     Expr cast(Term.Cast cast) {
-        if (cast.type().endsWith("bpchar") && cast.modifiers().isEmpty() && binder.catalog().isRead()) {
+        if (cast.type().endsWith("bpchar")
+                && cast.modifiers().isEmpty()
+                && binder.catalog().isRead()) {
             // The catalog's codes of one letter are text.
             return cast(new Term.Cast(cast.operand(), cast.type().replace("bpchar", "varchar"), List.of(1), cast.at()));
         } else if (cast.type().startsWith("_")) {
@@ -410,8 +419,10 @@ final class TermBinder {
 
     List<Expr> comparable(Field left, Field right) {
         return List.of(
-                binder.catalog().beside(right.object(), left.with(operand(conversions.compared(left, right), right.value()))),
-                binder.catalog().beside(left.object(), right.with(operand(conversions.compared(right, left), left.value()))));
+                binder.catalog()
+                        .beside(right.object(), left.with(operand(conversions.compared(left, right), right.value()))),
+                binder.catalog()
+                        .beside(left.object(), right.with(operand(conversions.compared(right, left), left.value()))));
     }
 
     private List<Expr> compare(String symbol, List<Field> left, List<Field> right) {

@@ -1,6 +1,5 @@
 package io.cutline.sql.bind;
 
-import io.cutline.plan.algebra.Workspace;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
@@ -15,6 +14,7 @@ import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.Casts;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Terms;
+import io.cutline.plan.algebra.Workspace;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.Term;
 import java.util.ArrayList;

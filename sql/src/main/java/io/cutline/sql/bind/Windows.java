@@ -1,16 +1,16 @@
 package io.cutline.sql.bind;
 
-import io.cutline.core.expr.WindowCall.Bound.Side;
-import io.cutline.core.expr.WindowCall.Frame;
-import io.cutline.core.expr.AggregateCall;
-import io.cutline.plan.algebra.Ordering;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.WindowCall;
+import io.cutline.core.expr.WindowCall.Bound.Side;
+import io.cutline.core.expr.WindowCall.Frame;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
+import io.cutline.plan.algebra.Ordering;
 import io.cutline.plan.algebra.Projection;
 import io.cutline.plan.algebra.Terms;
 import io.cutline.plan.algebra.Workspace;
@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 
@@ -29,17 +30,21 @@ final class Windows {
     record Use(List<Expr> inputs, List<Integer> partition, List<SortKey> order, WindowCall call) {
         /** Whether it has no ORDER BY, and yet its result depends on the order of the rows. */
         boolean followsInput() {
-            return order.isEmpty() && switch (call.kind()) {
-                case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
-                case ROW_NUMBER, NTILE, LAG, LEAD -> true;
-                case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> keepsPeers();
-                case AGGREGATE -> keepsPeers()
-                        && (call.frame().unit() == Frame.Unit.ROWS || call.aggregate().orElseThrow().kind() == AggregateCall.Kind.ARRAY_AGG);
-            };
+            return order.isEmpty()
+                    && switch (call.kind()) {
+                        case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
+                        case ROW_NUMBER, NTILE, LAG, LEAD -> true;
+                        case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> keepsPeers();
+                        case AGGREGATE ->
+                            keepsPeers()
+                                    && (call.frame().unit() == Frame.Unit.ROWS
+                                            || call.aggregate().orElseThrow().kind() == AggregateCall.Kind.ARRAY_AGG);
+                    };
         }
 
         private boolean keepsPeers() {
-            return call.frame().exclusion() == Frame.Exclusion.NONE || call.frame().exclusion() == Frame.Exclusion.CURRENT_ROW;
+            return call.frame().exclusion() == Frame.Exclusion.NONE
+                    || call.frame().exclusion() == Frame.Exclusion.CURRENT_ROW;
         }
 
         /** The call, for rows that are given an order. Without one all are peers, so any range is the whole partition. */
@@ -49,7 +54,9 @@ final class Windows {
                     new WindowCall.Bound(Side.UNBOUNDED_PRECEDING, List.of()),
                     new WindowCall.Bound(Side.UNBOUNDED_FOLLOWING, List.of()),
                     call.frame().exclusion());
-            return call.frame().unit() == Frame.Unit.ROWS ? call : new WindowCall(call.kind(), call.type(), call.args(), call.aggregate(), all);
+            return call.frame().unit() == Frame.Unit.ROWS
+                    ? call
+                    : new WindowCall(call.kind(), call.type(), call.args(), call.aggregate(), all);
         }
     }
 
@@ -120,7 +127,11 @@ final class Windows {
                 .filter(Use::followsInput)
                 .findAny()
                 .map(_ -> Ordering.of(workspace, rows))
-                .filter(order -> order.isLost() || (!order.keys().isEmpty() && uses.keySet().stream().anyMatch(use -> use.followsInput() && !use.partition().isEmpty())));
+                .filter(order -> order.isLost()
+                        || (!order.keys().isEmpty()
+                                && uses.keySet().stream()
+                                        .anyMatch(use -> use.followsInput()
+                                                && !use.partition().isEmpty())));
         Node source = implied.map(Ordering::rows).orElse(rows);
         Projection columns = new Projection(workspace).keep(source.columns());
         Map<Arrangement, Map<Ref, WindowCall>> arranged = new LinkedHashMap<>();
@@ -129,7 +140,8 @@ final class Windows {
             IntUnaryOperator variable = position -> inputs.get(position).index();
             boolean follows = implied.isPresent() && use.followsInput();
             var arrangement = new Arrangement(
-                    Lists.map(use.partition(), inputs::get), follows ? implied.get().keys() : Lists.map(use.order(), key -> key.moved(variable)));
+                    Lists.map(use.partition(), inputs::get),
+                    follows ? implied.get().keys() : Lists.map(use.order(), key -> key.moved(variable)));
             arranged.computeIfAbsent(arrangement, _ -> new LinkedHashMap<>())
                     .put(result, (follows ? use.byRows() : use.call()).moved(variable));
         });

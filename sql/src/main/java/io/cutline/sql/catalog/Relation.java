@@ -1,11 +1,10 @@
 package io.cutline.sql.catalog;
 
-import io.cutline.sql.Resource;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.typing.Typing;
-import io.cutline.plan.algebra.Lists;
+import io.cutline.sql.Resource;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -35,7 +34,8 @@ public record Relation(String schema, String name, long oid, List<Attribute> att
         for (String entry : Splitter.onPattern("\n(?=\\S)").split(Resource.text(Relation.class, "relations.txt"))) {
             if (!entry.startsWith("#")) {
                 List<String> parts = words.splitToList(entry);
-                List<Attribute> attributes = parts.stream().skip(3).map(Relation::attribute).toList();
+                List<Attribute> attributes =
+                        parts.stream().skip(3).map(Relation::attribute).toList();
                 relations.put(
                         parts.get(0) + "." + parts.get(1),
                         new Relation(parts.get(0), parts.get(1), Long.parseLong(parts.get(2)), attributes));

@@ -96,7 +96,10 @@ final class QueryParser {
         Multiset<String> named = HashMultiset.create(tablesNamed.subList(namedBefore, tablesNamed.size()));
         return definitions.stream()
                 .map(with -> new Query.With(
-                        with.name(), with.query(), with.recursive(), named.count(with.name().table())))
+                        with.name(),
+                        with.query(),
+                        with.recursive(),
+                        named.count(with.name().table())))
                 .toList();
     }
 
