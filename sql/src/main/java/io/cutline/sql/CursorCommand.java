@@ -57,6 +57,11 @@ public sealed interface CursorCommand extends Result {
     }
 
     @Override
+    default void unread(Batch rows) {
+        throw new IllegalStateException("a cursor command gives no rows");
+    }
+
+    @Override
     default Optional<CutReport> cut() {
         return Optional.empty();
     }
