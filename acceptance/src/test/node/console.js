@@ -101,6 +101,10 @@ async function keepsValuesExact() {
   await see('td');
   assert.deepEqual(await texts('td'), ['9007199254740993', '1.50', 'null', '', 'x,"1"']);
   assert.equal(await downloadCsv(), 'big,n,a,b,c\r\n9007199254740993,1.50,,"","x,""1"""\r\n');
+  await run(`SELECT ARRAY['a]', NULL] AS a, json_build_object('k', 1.50) AS j, 32212167.3::float8 AS sum`);
+  await see('td', 'a]');
+  assert.deepEqual(await texts('td'), ['["a]",null]', '{"k" : 1.50}', '32212167.3']);
+  assert.equal(await downloadCsv(), 'a,j,sum\r\n"[""a]"",null]","{""k"" : 1.50}",32212167.3\r\n');
   await run('SELECT n FROM parts');
   await see('caption', 'The first 1,000 rows');
   assert.equal((await downloadCsv()).split('\r\n').length, 1 + 2000 + 1);

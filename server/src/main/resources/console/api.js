@@ -2,7 +2,9 @@
 
 const MOST_ANSWER_MB = 32;
 const PATIENCE_MS = 10_000;
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+const STRING_NUMBER_OR_BRACKET = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*|[[\]{}]/g;
+/** Inside the answer, its rows, and one row. */
+const DEPTH_OF_A_VALUE = 3;
 
 /** A failure that the node explained. `position` counts code points from 1. */
 class Refusal extends Error {
@@ -27,8 +29,27 @@ export const post = path => call(path, { method: 'POST' });
 export async function query(request, signal) {
   const headers = { 'Content-Type': 'application/json' };
   const response = await call('/_sql', { method: 'POST', headers, body: JSON.stringify(request), signal });
-  const text = await readBounded(response);
-  return JSON.parse(text.replace(STRING_OR_NUMBER, token => (token[0] === '"' ? token : `"${token}"`)));
+  return JSON.parse(withValuesQuoted(await readBounded(response)));
+}
+
+/** An array or a JSON value becomes a string too, of its text as it was sent. */
+function withValuesQuoted(text) {
+  const pieces = [];
+  let copied = 0;
+  let depth = 0;
+  let start = 0;
+  for (const { 0: token, index } of text.matchAll(STRING_NUMBER_OR_BRACKET)) {
+    if (depth <= DEPTH_OF_A_VALUE) start = index;
+    const closes = token === ']' || token === '}';
+    if (closes) depth--;
+    if (token === '[' || token === '{') {
+      depth++;
+    } else if (closes ? depth === DEPTH_OF_A_VALUE : depth <= DEPTH_OF_A_VALUE && token[0] !== '"') {
+      pieces.push(text.slice(copied, start), JSON.stringify(text.slice(start, index + token.length)));
+      copied = index + token.length;
+    }
+  }
+  return pieces.join('') + text.slice(copied);
 }
 
 async function readBounded(response) {

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -136,6 +137,30 @@ class AcceptedLossTest {
             cluster.admin()
                     .putMapping("a", List.of(new Mapping.Field("price", FieldType.LONG)))
                     .join();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aWriterFindsAForgottenFieldWithItsTypeAndLaterChangesReachTheGroups() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            createAnIndexAndStopTheSurvivor(cluster);
+            Mapping.Field price = new Mapping.Field("price", FieldType.LONG);
+            cluster.admin().putMapping("a", List.of(price)).join();
+            cluster.admin().keepDeletes("a", 1).join();
+            cluster.admin().keepDeletes("a", 2).join();
+            cluster.crash(0, 1);
+            acceptMetadataLoss(cluster.start(2), 2, 2);
+            cluster.start(0, 1).awaitGreen();
+
+            cluster.admin()
+                    .putMapping("a", new Mapping(List.of(), Map.of(Mapping.ROOT, Mapping.Dynamic.TRUE), "", 0, 0))
+                    .join();
+            IndexInfo index = cluster.admin()
+                    .offerFields("a", List.of(new Mapping.Field("price", FieldType.DOUBLE)))
+                    .join();
+            assertThat(index.mapping().field("price")).contains(price);
+            assertThat(cluster.node(2).documents().groupMappings(index).join()).containsOnly(index.mapping());
         }
     }
 

@@ -10,6 +10,7 @@ import io.cutline.tools.util.Threads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -39,12 +40,10 @@ class OpenSearchConventionsTest {
                 {'aliases': {}, 'settings': {'index': {'codec': 'best_compression', 'max_result_window': 50000}},
                  'mappings': {'_meta': {'owner': 'ops'}, 'properties': {
                   'city': {'type': 'text', 'norms': false, 'fields': {'keyword': {'type': 'keyword', 'ignore_above': 6}}},
-                  'price': {'type': 'scaled_float', 'scaling_factor': 100}, 'n': {'type': 'short', 'null_value': 0},
+                  'price': {'type': 'scaled_float', 'scaling_factor': 100}, 'n': {'type': 'short', 'coerce': true, 'null_value': 0},
                   'at': {'type': 'date', 'format': 'dd.MM.yyyy'}, 'raw': {'type': 'object', 'enabled': false},
                   'tags': {'type': 'keyword', 'meta': {'array': 'true'}}}}}""").require();
-        put(
-                        "/usual/_doc/1?routing=r",
-                        "{'city': 'Oslo', 'price': '1.236', 'n': '5', 'at': '02.01.2024', 'tags': 7, 'old': 1}")
+        put("/usual/_doc/1", "{'city': 'Oslo', 'price': '1.236', 'n': '5', 'at': '02.01.2024', 'tags': 7, 'old': 1}")
                 .require();
         put("/usual/_doc/2", "{'city': 'New York', 'n': null, 'raw': [1, {}], 'tags': ['a', 'b']}")
                 .require();
@@ -123,6 +122,7 @@ class OpenSearchConventionsTest {
                 {'doc': {}}
                 """).require();
         assertThat(reply.findValues("status")).map(JsonNode::asInt).containsExactly(201, 409, 200, 409, 404, 400);
+        assertThat(rows("SELECT \".version\" FROM \"copy\"")).isEqualTo("[[5]]");
         cluster.killAll();
         cluster.wipeDisk(2);
         cluster.startAll();
@@ -180,6 +180,63 @@ class OpenSearchConventionsTest {
                 .isEqualTo("v1");
         rest.delete("/v1").require();
         assertThat(rows("SELECT _id FROM live")).isEqualTo("[['two']]");
+    }
+
+    @Test
+    void anAliasShowsAllThatWasWrittenBeforeItMovedWhileItMoves() {
+        put("/edition0", "{'aliases': {'edition': {}}}").require();
+        put("/edition0/_doc/1?refresh", "{}").require();
+        AtomicBoolean moving = new AtomicBoolean(true);
+        Runnable mover = () -> {
+            try {
+                for (int i = 1; i <= 4; i++) {
+                    put("/edition" + i, "{}").require();
+                    post("/edition" + i + "/_refresh", "").require();
+                    put("/edition" + i + "/_doc/1", "{}").require();
+                    post("/_aliases", """
+                            {'actions': [{'remove': {'index': 'edition%d', 'alias': 'edition'}},
+                                         {'add': {'index': 'edition%d', 'alias': 'edition'}}]}""".formatted(i - 1, i)).require();
+                    rest.delete("/edition" + (i - 1) + "/_doc/1").require();
+                }
+            } finally {
+                moving.set(false);
+            }
+        };
+        Runnable reader = () -> {
+            do {
+                assertThat(cluster.rest(2)
+                                .sql("SELECT count(*) FROM edition")
+                                .require()
+                                .get("rows"))
+                        .hasToString("[[1]]");
+            } while (moving.get());
+        };
+        Threads.runAll(List.of(mover, reader));
+    }
+
+    @Test
+    void routingIsRefusedWhereverItMayStand() {
+        put("/tenants", "{}").require();
+        assertThat(List.of(
+                        put("/tenants/_doc/1?routing=a", "{}"),
+                        rest.get("/tenants/_doc/1?routing=a"),
+                        rest.delete("/tenants/_doc/1?routing=a"),
+                        post("/tenants/_bulk?routing=a", "{'index': {}}\n{}\n"),
+                        post("/tenants/_bulk", "{'index': {'routing': 'a'}}\n{}\n"),
+                        post("/tenants/_mget", "{'docs': [{'_id': 1, 'routing': 'a'}]}"),
+                        put("/tenants/_alias/a", "{'routing': 'a'}")))
+                .allSatisfy(reply -> assertThat(reply.body()).contains("[routing]", "not supported"));
+        assertThat(rest.get("/tenants/_count").require().get("count").asInt()).isZero();
+    }
+
+    @Test
+    void aPathThatNamesNoIndexIsNotTakenForOne() {
+        put("/listed", "{'aliases': {'other-name': {}}}").require();
+        assertThat(post("/_reindex", "{}").body()).contains("no such endpoint");
+        assertThat(rest.get("/_search").body()).contains("no such endpoint");
+        assertThat(rest.get("/_mapping").require().at("/listed/mappings").isObject())
+                .isTrue();
+        assertThat(rest.delete("/other-name?ignore_unavailable=true").body()).contains("is an alias");
     }
 
     @Test

@@ -30,10 +30,16 @@ class RevokedUserTest {
             Login bob = cluster.user("bob", "'lone': 'write'");
             cluster.send(cluster.admin, "PUT /lone", "{'settings': {'number_of_shards': 3, 'number_of_replicas': 0}}")
                     .require();
+            cluster.send(cluster.admin, "PUT /_security/role/readers", "{'rights': {'lone': 'read'}}")
+                    .require();
             Response deletion = deleteAnaUnheard(cluster);
             assertThat(deletion.status()).isEqualTo(503);
             assertThat(deletion.body())
                     .contains("every node but [" + cluster.nodes.node(AWAY).name() + "]");
+            Response revocation =
+                    cluster.send(cluster.admin, "POST /_sql", "{'query': 'REVOKE SELECT ON lone FROM readers'}");
+            assertThat(revocation.status()).isEqualTo(503);
+            assertThat(revocation.body()).contains("every node but [");
             leaveAlone(cluster);
             sendAway(cluster, bob, "GET /").require();
         }

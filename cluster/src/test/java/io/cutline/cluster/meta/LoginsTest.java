@@ -7,6 +7,7 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.Role;
 import io.cutline.cluster.state.User;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
@@ -56,6 +57,19 @@ class LoginsTest {
         assertThat(awaited(deleteAna())).isCompleted();
         assertThat(awaited(logins.get("f").current())).isCompleted();
         assertThat(logins.get("f").users()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatReachesAGroupLearnsOfAChangedRoleThere() {
+        start(List.of(List.of("d", "e", "f")));
+        cutOff("f");
+        simulation.network().isolate("f", List.of("a", "b", "c"));
+        Map<String, Role> roles = Map.of("ops", new Role(Rights.NONE, Map.of()));
+        states.replaceAll((node, state) ->
+                node.equals("f") ? state : state.withRoles(roles).withVersion(2));
+        assertThat(awaited(logins.get("a").awaitKnown())).isCompleted();
+        assertThat(awaited(logins.get("f").current())).isCompleted();
+        assertThat(logins.get("f").known().roles()).isEqualTo(roles);
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.state.AccessChange;
+import io.cutline.cluster.state.AliasChange;
 import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -117,6 +120,58 @@ class MetadataMachineTest {
         apply(machine, putUser("bob", "his own", Optional.empty(), fresh));
         assertThat(machine.state().users())
                 .isEqualTo(Map.of("ana", new User("hers", Rights.NONE), "bob", new User("his own", Rights.NONE)));
+    }
+
+    @Test
+    void aChangeToARoleIsJudgedByItsAuthorsRolesWhenItIsApplied() throws IOException {
+        MetadataMachine machine = new MetadataMachine(folder, () -> {});
+        Optional<Author> bob = Optional.of(new Author("bob", "his"));
+        apply(machine, putUser("bob", "his", Optional.of(Rights.NONE), Optional.empty()));
+        apply(
+                machine,
+                change(
+                        new AccessChange.PutRole("ops", AccessChange.Expect.NEW, Optional.of(Rights.ALL), Map.of()),
+                        Optional.empty()));
+        apply(machine, change(new AccessChange.GrantRole("bob", "ops", false), Optional.empty()));
+        assertThat(apply(machine, change(new AccessChange.Grant("ops", Rights.ALL, true), bob)))
+                .isInstanceOf(MetadataMachine.Done.class);
+        for (AccessChange late : List.of(
+                new AccessChange.Grant("ops", Rights.ALL, false),
+                new AccessChange.Grant("bob", Rights.ALL, false),
+                new AccessChange.GrantRole("bob", "ops", true),
+                new AccessChange.PutUser(
+                        "bob",
+                        AccessChange.Expect.ANYTHING,
+                        Optional.empty(),
+                        Optional.empty(),
+                        Optional.of(Set.of())))) {
+            assertThat(apply(machine, change(late, bob))).as("%s", late).isInstanceOf(MetadataMachine.Refused.class);
+        }
+    }
+
+    private static MetadataMachine.Request change(AccessChange change, Optional<Author> by) {
+        return request(new Command.ChangeAccess(List.of(change), by));
+    }
+
+    @Test
+    void anIndexRecordsWhenItsAliasChangedOnAnother() throws IOException {
+        MetadataMachine machine = new MetadataMachine(folder, () -> {});
+        List.of("a", "b").forEach(name -> apply(machine, create(name, Mapping.EMPTY)));
+        for (Command command : List.of(
+                alias(AliasChange.Kind.ADD, "a"),
+                alias(AliasChange.Kind.ADD, "b"),
+                alias(AliasChange.Kind.REMOVE, "b"),
+                alias(AliasChange.Kind.ADD_FOR_WRITES, "b"),
+                new Command.DeleteIndex("b"))) {
+            apply(machine, request(command));
+            assertThat(machine.state().requireIndex("a").aliasedIn())
+                    .as("%s", command)
+                    .isEqualTo(machine.state().version());
+        }
+    }
+
+    private static Command alias(AliasChange.Kind kind, String index) {
+        return new Command.ChangeAliases(List.of(new AliasChange(kind, index, "live")));
     }
 
     private static MetadataMachine.Request putUser(

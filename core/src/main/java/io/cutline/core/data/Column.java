@@ -19,11 +19,14 @@ public record Column(
     public static final Column SHARD = new Column("_shard", Type.INTEGER);
     public static final Column SEQ_NO = new Column("_seq_no", Type.BIGINT);
 
+    /** The document's {@code _version}. A field may have that name, but none may start with a dot. */
+    public static final Column VERSION = new Column(".version", Type.BIGINT);
+
     /** The whole document, as the JSON that was stored. */
     public static final Column SOURCE = new Column("_source", Type.TEXT);
 
     /** The columns that every index has, and that {@code *} leaves out. */
-    public static final List<Column> HIDDEN = List.of(ID, SHARD, SEQ_NO, SOURCE);
+    public static final List<Column> HIDDEN = List.of(ID, SHARD, SEQ_NO, SOURCE, VERSION);
 
     public Column(String name, Type type) {
         this(name, type, false);

@@ -96,13 +96,13 @@ final class ResultJson {
             return;
         }
         switch (column) {
-            case DoubleVector doubles -> json.writeNumber(doubles.values()[row]);
+            case DoubleVector doubles -> floating(json, doubles.values()[row], Double.toString(doubles.values()[row]));
             case LongVector longs -> value(json, longs.type(), longs.values()[row], zone);
             case ObjectVector objects -> {
                 switch (objects.values()[row]) {
                     case String text when objects.type() == Type.JSON -> json.writeRawValue(text);
                     case String text -> json.writeString(text);
-                    case Float number -> json.writeNumber(number);
+                    case Float number -> floating(json, number, number.toString());
                     case SqlArray array -> {
                         json.writeStartArray();
                         for (int i = 0; i < array.size(); i++) {
@@ -124,6 +124,19 @@ final class ResultJson {
             case TIMESTAMP -> json.writeString(iso(value, Zone.UTC));
             case TIMESTAMPTZ -> json.writeString(iso(value, zone));
             default -> json.writeNumber(value);
+        }
+    }
+
+    /** With plain digits where PostgreSQL gives them to a double, and always with a point, by which JSON's readers tell the type. */
+    private static void floating(JsonGenerator json, double value, String shortest) throws IOException {
+        double size = Math.abs(value);
+        if (!Double.isFinite(value)) {
+            json.writeString(shortest);
+        } else if (size >= 1e-4 && size < 1e15 && shortest.contains("E")) {
+            String plain = new BigDecimal(shortest).stripTrailingZeros().toPlainString();
+            json.writeNumber(plain.contains(".") ? plain : plain + ".0");
+        } else {
+            json.writeNumber(shortest);
         }
     }
 

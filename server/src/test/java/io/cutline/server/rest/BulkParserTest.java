@@ -130,6 +130,7 @@ class BulkParserTest {
                                 update.upsert().map(BulkParserTest::text).orElse("nothing"),
                                 update.expected());
             case Write.Create _, Write.Delete _ -> item.action().label();
+            default -> throw new AssertionError(item);
         };
     }
 

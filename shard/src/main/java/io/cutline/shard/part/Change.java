@@ -112,6 +112,9 @@ public final class Change {
         if (column.equals(Column.SOURCE)) {
             return added.source().utf8ToString();
         }
+        if (column.equals(Column.VERSION)) {
+            return added.version().number();
+        }
         if (column.equals(Column.SEQ_NO) || column.equals(Column.SHARD)) {
             return column.equals(Column.SEQ_NO) ? seqNo : shard;
         }

@@ -270,6 +270,13 @@ public final class Memtable extends Part {
     }
 
     @Override
+    void loadVersions(int count, Codes.Builder into) {
+        for (int row = into.size(); row < count; row++) {
+            into.add(entry(row).version().number());
+        }
+    }
+
+    @Override
     boolean loadField(Column column, int size, Codes.Builder into) {
         IntFunction<Object> values = values(column.name());
         for (int row = into.size(); row < size; row++) {

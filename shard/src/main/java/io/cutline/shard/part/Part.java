@@ -142,6 +142,9 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     public abstract void collectTerms(String column, Set<String> terms, int from, int to, RowSet into)
             throws IOException;
 
+    /** As {@link #load}, for {@link Column#VERSION}. */
+    abstract void loadVersions(int rows, Codes.Builder into) throws IOException;
+
     /** As {@link #load}, for rows that were parsed for the field. */
     abstract boolean loadField(Column column, int rows, Codes.Builder into) throws IOException;
 
@@ -152,6 +155,10 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
             for (int row = into.size(); row < rows; row++) {
                 into.add(seqNo ? seqNo(row) : shard);
             }
+            return true;
+        }
+        if (column.equals(Column.VERSION)) {
+            loadVersions(rows, into);
             return true;
         }
         if (column.equals(Column.SOURCE)

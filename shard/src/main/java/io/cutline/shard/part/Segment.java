@@ -307,6 +307,11 @@ public final class Segment extends Part {
     }
 
     @Override
+    void loadVersions(int count, Codes.Builder into) throws IOException {
+        loadNumbers(DocValues.getNumeric(reader, SegmentLayout.VERSION), into);
+    }
+
+    @Override
     boolean loadField(Column column, int size, Codes.Builder into) throws IOException {
         String name = SegmentLayout.nameOf(column.name());
         if (column.type() == Type.TEXT) {
