@@ -169,6 +169,36 @@ class BackupTest {
     }
 
     @Test
+    void versionsAndAliasesCross() throws IOException {
+        rest.put("/fed", "{\"aliases\": {\"feed\": {}, \"taken\": {}}}").require();
+        rest.put("/fed/_doc/1?version=500&version_type=external", "{}").require();
+        fresh.rest(0).put("/successor", "{\"aliases\": {\"taken\": {}}}").require();
+
+        run(cluster, "backup", "fed").require();
+        assertThat(run(fresh, "restore").require()).contains("did not get its alias taken back");
+
+        RestClient restored = fresh.rest(0);
+        assertThat(restored.put("/feed/_doc/1?version=400&version_type=external", "{}")
+                        .status())
+                .isEqualTo(409);
+        assertThat(restored.get("/feed/_doc/1").require().get("_version").asLong())
+                .isEqualTo(500);
+        assertThat(restored.get("/taken").require().fieldNames()).toIterable().containsExactly("successor");
+    }
+
+    /** It was taken by ba9da66c, which gave these rows. */
+    @Test
+    void aBackupOfTheFirstFormatIsRestored() throws IOException {
+        Files.createSymbolicLink(
+                dir.resolve("backup"), Program.HOME.resolve("acceptance/src/test/resources/backup-of-format-1"));
+
+        assertThat(run(fresh, "restore").require()).contains("earlier: 2 documents, equal to the backup");
+        assertThat(answer(fresh, "SELECT * FROM earlier ORDER BY _id").get("rows"))
+                .isEqualTo(Json.parse("""
+                [["1970-01-01T00:00:02.024Z", "a", null], ["2024-01-06T00:00:00Z", null, 7]]"""));
+    }
+
+    @Test
     void aBackupUnderWritesIsNotTorn() throws IOException {
         for (String index : List.of("/causes", "/effects")) {
             rest.put(index, """
@@ -211,11 +241,11 @@ class BackupTest {
         Files.write(documents, Arrays.copyOf(whole, whole.length - 1));
         assertThat(run(fresh, "restore").output()).contains("fragile.0.ndjson.gz is damaged");
         Files.write(documents, whole);
-        forgeManifest("\"format\" : 1", "\"format\" : 2");
-        assertThat(run(fresh, "restore").output()).contains("the backup has format 2");
+        forgeManifest("\"format\" : 2", "\"format\" : 3");
+        assertThat(run(fresh, "restore").output()).contains("the backup has format 3");
         assertThat(fresh.rest(0).get("/fragile").status()).isEqualTo(404);
 
-        forgeManifest("\"format\" : 2", "\"format\" : 1");
+        forgeManifest("\"format\" : 3", "\"format\" : 2");
         forgeManifest("\"hashSum\" : -?\\d+", "\"hashSum\" : 7");
         Program restore = run(fresh, "restore");
         assertThat(restore.output()).contains("fragile differs from the backup");

@@ -72,7 +72,13 @@ public final class BackupCommand implements Callable<Integer> {
         columns.forEach(column -> fields.put(column, before.types().get(column)));
         ObjectNode settings = before.settings().deepCopy();
         return new Manifest.Index(
-                name, settings.without(List.of("uuid", "current_groups")), fields, before.mappings(), widths, contents);
+                name,
+                settings.without(List.of("uuid", "current_groups")),
+                fields,
+                before.mappings(),
+                before.aliases(),
+                widths,
+                contents);
     }
 
     private RemoteIndex.Description describe(String name) {

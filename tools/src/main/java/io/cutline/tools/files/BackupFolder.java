@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
 
@@ -45,8 +46,9 @@ record BackupFolder(Path dir) {
         Set<String> checksums = Set.copyOf(Files.readAllLines(dir.resolve(CHECKSUMS)));
         requireIntact(MANIFEST, checksums);
         JsonNode json = Json.parse(Files.readString(dir.resolve(MANIFEST)));
-        if (json.path("format").asInt() != Manifest.FORMAT) {
-            throw new IOException("the backup has format %s, and this version reads format %d"
+        int format = json.path("format").asInt();
+        if (format < 1 || format > Manifest.FORMAT) {
+            throw new IOException("the backup has format %s, and this version reads formats 1 to %d"
                     .formatted(json.path("format"), Manifest.FORMAT));
         }
         Manifest manifest = Json.MAPPER.treeToValue(json, Manifest.class);
@@ -90,10 +92,14 @@ record BackupFolder(Path dir) {
             if (action == null) {
                 return Optional.empty();
             }
-            String id = Json.parse(action).requiredAt("/create/_id").asText();
+            JsonNode create = Json.parse(action).required("create");
+            String id = create.required("_id").asText();
+            OptionalLong version = create.has("version")
+                    ? OptionalLong.of(create.get("version").asLong())
+                    : OptionalLong.empty();
             String source = reader.readLine();
-            sink.accept(new CutReader.Document(index, width, id, source));
-            return Optional.of(new Row.Document(++count, id, source));
+            sink.accept(new CutReader.Document(index, width, id, source, version));
+            return Optional.of(new Row.Document(++count, id, source, version));
         }
 
         @Override

@@ -48,7 +48,10 @@ final class BackupWriter implements Closeable {
             var gzip = new GZIPOutputStream(Files.newOutputStream(unfinished.resolve(name)), BUFFER_BYTES);
             files.put(name, new BufferedWriter(new OutputStreamWriter(gzip, StandardCharsets.UTF_8)));
         }
-        files.get(name).write("{\"create\":{\"_id\":" + Json.write(document.id()) + "}}\n" + document.source() + "\n");
+        files.get(name)
+                .write("{\"create\":{\"_id\":" + Json.write(document.id())
+                        + ",\"version_type\":\"external\",\"version\":"
+                        + document.version().orElseThrow() + "}}\n" + document.source() + "\n");
     }
 
     List<Integer> widthsOf(String index) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
@@ -40,8 +41,9 @@ final class CutReader implements AutoCloseable {
      * @param width how many of the index's fields, from the first, the document fits. It was written before the next was
      *     mapped, and would be refused now
      * @param source with spaces for line breaks, which JSON allows only between tokens
+     * @param version none in a backup of format 1
      */
-    record Document(String index, int width, String id, String source) {}
+    record Document(String index, int width, String id, String source, OptionalLong version) {}
 
     interface Sink {
         void accept(Document document) throws IOException;
@@ -99,10 +101,11 @@ final class CutReader implements AutoCloseable {
         CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
         for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
             String[] row = new String(line, 0, line.length - 1, StandardCharsets.UTF_8).split("\t");
-            String source = unescape(row[3]).replace('\n', ' ').replace('\r', ' ');
+            String source = unescape(row[4]).replace('\n', ' ').replace('\r', ' ');
             String index = indices.get(Integer.parseInt(row[0]));
             int width = width(columnsByIndex.get(index), row[1], source);
-            var document = new Document(index, width, unescape(row[2]), source);
+            var document =
+                    new Document(index, width, unescape(row[2]), source, OptionalLong.of(Long.parseLong(row[3])));
             contents.compute(document.index(), (_, before) -> before.with(document));
             sink.accept(document);
         }
@@ -130,7 +133,8 @@ final class CutReader implements AutoCloseable {
         String nulls = columns.stream()
                 .map(column -> ", " + quote(column) + " IS NULL")
                 .collect(Collectors.joining());
-        return "SELECT %d, concat(''%s), _id, _source FROM public.%s".formatted(number, nulls, quote(index));
+        return "SELECT %d, concat(''%s), _id, \".version\", _source FROM public.%s"
+                .formatted(number, nulls, quote(index));
     }
 
     /** A column that is NULL though the source has something in its place did not fit. */

@@ -8,7 +8,8 @@ import java.util.stream.Collectors;
 /** What the dates in one column of CSV say of how they are spelled. */
 final class DatesSeen {
     /** Spares other text the parsers. */
-    private static final Pattern MAY_BE_USUAL = Pattern.compile("\\w{1,9}[-/. ]\\w{1,9}[-/., ] ?\\d\\d");
+    private static final Pattern MAY_BE_USUAL = Pattern.compile("(?i)PART[-/. ]PART[-/., ] ?\\d\\d"
+            .replace("PART", "(?:\\d{1,4}+|(?:jan|feb|ma[ry]|apr|ju[nl]|aug|sep|oct|nov|dec)[a-z]*+)"));
 
     private static final Pattern DIGITS = Pattern.compile("-?\\d+");
     private static final Pattern DAY_IN_DIGITS = Pattern.compile("[12]\\d{3}(0[1-9]|1[0-2])[0-3]\\d");

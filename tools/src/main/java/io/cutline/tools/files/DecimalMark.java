@@ -11,6 +11,8 @@ enum DecimalMark {
 
     private static final Pattern NOT_A_DIGIT = Pattern.compile("\\D");
 
+    private static final int SHORT = 30;
+
     private final char mark;
     private final Pattern number;
 
@@ -25,6 +27,9 @@ enum DecimalMark {
 
     /** The number as JSON spells it, with every digit. */
     Optional<String> read(String cell) {
+        if (isAsInJson(cell)) {
+            return Optional.of(cell);
+        }
         Matcher parts = number.matcher(cell);
         if (!parts.matches()) {
             return Optional.empty();
@@ -36,6 +41,17 @@ enum DecimalMark {
                 + (whole == null ? "0" : whole)
                 + (parts.group(4) == null ? "" : "." + parts.group(4))
                 + (parts.group(5) == null ? "" : parts.group(5)));
+    }
+
+    /** Whether it is only digits, with a point between them if that is the mark. Most numbers are, and need no pattern. */
+    private boolean isAsInJson(String cell) {
+        int point = this == POINT ? cell.indexOf(mark) : -1;
+        for (int i = 0; i < cell.length(); i++) {
+            if (i != point && (cell.charAt(i) < '0' || cell.charAt(i) > '9')) {
+                return false;
+            }
+        }
+        return point != 0 && point != cell.length() - 1 && cell.length() <= SHORT && cell.charAt(0) != '0';
     }
 
     boolean isIn(String cell) {

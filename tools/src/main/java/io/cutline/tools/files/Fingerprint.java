@@ -9,6 +9,9 @@ record Fingerprint(long documents, long hashSum) {
 
     Fingerprint with(CutReader.Document document) {
         String text = document.width() + " " + document.id().length() + " " + document.id() + document.source();
+        if (document.version().isPresent()) {
+            text += document.version().getAsLong();
+        }
         byte[] hash = Sha256.start().digest(text.getBytes(StandardCharsets.UTF_8));
         return new Fingerprint(documents + 1, hashSum + ByteBuffer.wrap(hash).getLong());
     }

@@ -10,11 +10,11 @@ import java.util.Map;
  * @param cut with each shard's last sequence number, for the record
  */
 record Manifest(int format, String taken, JsonNode cut, List<Index> indices) {
-    static final int FORMAT = 1;
+    static final int FORMAT = 2;
 
     /**
      * @param fields types by name, in the order of the columns
-     * @param mappings as the index gave them. Null in a backup from before fields had options
+     * @param mappings as the index gave them. Null in format 1, as are the aliases
      * @param widths those for which it has a file of documents, rising
      */
     record Index(
@@ -22,6 +22,7 @@ record Manifest(int format, String taken, JsonNode cut, List<Index> indices) {
             JsonNode settings,
             Map<String, String> fields,
             JsonNode mappings,
+            JsonNode aliases,
             List<Integer> widths,
             Fingerprint contents) {}
 }

@@ -16,7 +16,7 @@ record RemoteIndex(RestClient rest, String name) {
     private static final int NOT_FOUND = 404;
 
     /** @param types by dotted name, with the sub-fields */
-    record Description(JsonNode settings, JsonNode mappings, Map<String, String> types) {}
+    record Description(JsonNode settings, JsonNode mappings, JsonNode aliases, Map<String, String> types) {}
 
     Optional<Description> describe() {
         RestClient.Response response = rest.get(path());
@@ -32,7 +32,8 @@ record RemoteIndex(RestClient rest, String name) {
                     .forEachEntry((sub, own) ->
                             types.put(field + "." + sub, own.path("type").asText()));
         });
-        return Optional.of(new Description(index.at("/settings/index"), index.path("mappings"), types));
+        return Optional.of(
+                new Description(index.at("/settings/index"), index.path("mappings"), index.path("aliases"), types));
     }
 
     /** The definitions of a mapping's fields, by dotted name. A sub-field is inside its parent's. */

@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.Router;
@@ -10,6 +11,7 @@ import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -51,7 +53,35 @@ public final class RestoreCommand implements Callable<Integer> {
                 restore(index, folder, router, reader);
             }
         }
+        restoreAliases(indices);
         return 0;
+    }
+
+    /** Last and all at once, so that no alias ever shows a part. A name that has come to stand for something else is left to that. */
+    private void restoreAliases(List<Manifest.Index> indices) {
+        ArrayNode actions = Json.MAPPER.createArrayNode();
+        for (Manifest.Index index : indices) {
+            if (index.aliases() != null) {
+                index.aliases().forEachEntry((alias, settings) -> {
+                    if (new RemoteIndex(options.node().rest(), alias).describe().isPresent()) {
+                        System.out.printf(
+                                "%s did not get its alias %s back, since that name is in use%n", index.name(), alias);
+                    } else {
+                        actions.addObject()
+                                .putObject("add")
+                                .put("index", index.name())
+                                .put("alias", alias)
+                                .setAll((ObjectNode) settings);
+                    }
+                });
+            }
+        }
+        if (!actions.isEmpty()) {
+            options.node()
+                    .rest()
+                    .post("/_aliases", Json.write(Map.of("actions", actions)))
+                    .require();
+        }
     }
 
     private List<Manifest.Index> chosen(Manifest manifest) {
@@ -133,8 +163,12 @@ public final class RestoreCommand implements Callable<Integer> {
 
         void add(CutReader.Document document) {
             asFiled = asFiled.with(document);
-            withoutWidths =
-                    withoutWidths.with(new CutReader.Document(document.index(), 0, document.id(), document.source()));
+            withoutWidths = withoutWidths.with(new CutReader.Document(
+                    document.index(),
+                    0,
+                    document.id(),
+                    document.source(),
+                    OptionalLong.of(document.version().orElse(1))));
         }
     }
 

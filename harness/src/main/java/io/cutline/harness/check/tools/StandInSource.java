@@ -20,8 +20,11 @@ final class StandInSource implements AutoCloseable {
 
     private final HttpServer server;
     private final int documents;
+    private final int deleted;
 
-    StandInSource(int documents) throws IOException {
+    /** @param deleted how many of them count as deleted since their pages were read */
+    StandInSource(int documents, int deleted) throws IOException {
+        this.deleted = deleted;
         this.documents = documents;
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", this::answer);
@@ -38,7 +41,7 @@ final class StandInSource implements AutoCloseable {
             String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
             String reply = switch (path.length > 2 ? path[2] : "") {
                 case "_refresh" -> "{}";
-                case "_count" -> "{\"count\": " + documents + "}";
+                case "_count" -> "{\"count\": " + (documents - deleted) + "}";
                 case "_search" -> {
                     String shard = exchange.getRequestURI().getQuery().replaceFirst(".*_shards:", "");
                     yield search(Integer.parseInt(shard), Json.parse(request));

@@ -68,7 +68,7 @@ final class Transfers {
         String deletes = IntStream.range(0, DELETED)
                 .mapToObj(id -> "{\"delete\": {\"_index\": \"%s\", \"_id\": \"%d\"}}\n".formatted(index, id))
                 .collect(Collectors.joining());
-        try (var source = new StandInSource(DOCUMENTS)) {
+        try (var source = new StandInSource(DOCUMENTS, DELETED)) {
             if (persist(
                             "import",
                             () -> tools.run("import", tools.someNodes(), source.url(), index, "--prepare")
