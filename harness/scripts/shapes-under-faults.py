@@ -4,6 +4,7 @@
 Documents are rewritten all the time, but with the values that they had, so every cut has the same right answer. No time is judged.
 Settings for the nodes go in CUTLINE_JAVA_OPTS. Exits with 1 if an answer is wrong, or if a shape was never answered.
 """
+
 import argparse
 import collections
 import http.client
@@ -19,6 +20,7 @@ import time
 import urllib.error
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 # Each has one parameter, from 0 to 9.
 SHAPES = {
@@ -45,11 +47,11 @@ COLUMNS = {"sales": "id shop person amount", "shops": "code land", "people": "id
 SHARDS = {"sales": 12, "shops": 5, "people": 7, "bands": 2}
 
 
-def make_rows(draw):
-    def skewed(limit):
+def make_rows(draw: random.Random) -> Any:
+    def skewed(limit: int) -> int | None:
         return None if draw.random() < 0.02 else int(limit * draw.random() ** 3)
 
-    def code(number):
+    def code(number: int | None) -> Any:
         return None if number is None else f"shop-{number}"
 
     return {
@@ -60,11 +62,11 @@ def make_rows(draw):
     }
 
 
-def in_order(rows):
+def in_order(rows: Any) -> list:
     return sorted((tuple(row) for row in rows), key=repr)
 
 
-def right_answers(rows):
+def right_answers(rows: Any) -> Any:
     database = sqlite3.connect(":memory:")
     for table, columns in COLUMNS.items():
         names = columns.split()
@@ -77,42 +79,55 @@ def right_answers(rows):
 
 
 class Run:
-    def __init__(self, options):
+    def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.rows = make_rows(random.Random(options.seed))
         self.right = right_answers(self.rows)
-        self.outcomes = []
+        self.outcomes: list = []
         self.over = threading.Event()
 
-    def cluster(self, build, *words):
-        subprocess.run([build / "bin/cutline", "cluster", *words, "--dir", self.options.dir], check=True, stdout=subprocess.DEVNULL)
+    def cluster(self, build: Path, *words: Any) -> None:
+        subprocess.run(
+            [build / "bin/cutline", "cluster", *words, "--dir", self.options.dir], check=True, stdout=subprocess.DEVNULL
+        )
 
-    def nodes(self):
+    def nodes(self) -> list:
         return json.loads((self.options.dir / "cluster.json").read_text())["nodes"]
 
-    def call(self, address, method, path, body=""):
-        request = urllib.request.Request(f"http://{address}{path}", body.encode(), {"Content-Type": "application/json"}, method=method)
+    def call(self, address: str, method: str, path: str, body: Any = "") -> Any:
+        request = urllib.request.Request(
+            f"http://{address}{path}", body.encode(), {"Content-Type": "application/json"}, method=method
+        )
         with urllib.request.urlopen(request, timeout=120) as response:
             return json.load(response)
 
-    def write(self, address, table, numbers):
+    def write(self, address: str, table: str, numbers: Any) -> Any:
         lines = []
         for number in numbers:
-            lines += [{"index": {"_id": str(number)}}, dict(zip(COLUMNS[table].split(), self.rows[table][number]))]
+            lines += [
+                {"index": {"_id": str(number)}},
+                dict(zip(COLUMNS[table].split(), self.rows[table][number], strict=False)),
+            ]
         return self.call(address, "POST", f"/{table}/_bulk", "".join(json.dumps(line) + "\n" for line in lines))
 
-    def load(self, address):
+    def load(self, address: str) -> None:
         for table, columns in COLUMNS.items():
             fields = {name: {"type": "keyword" if name in ("shop", "code") else "long"} for name in columns.split()}
-            settings = {"number_of_shards": SHARDS[table], "number_of_replicas": 2, "max_terms_count": self.options.term_cap}
-            self.call(address, "PUT", f"/{table}", json.dumps({"settings": settings, "mappings": {"properties": fields}}))
+            settings = {
+                "number_of_shards": SHARDS[table],
+                "number_of_replicas": 2,
+                "max_terms_count": self.options.term_cap,
+            }
+            self.call(
+                address, "PUT", f"/{table}", json.dumps({"settings": settings, "mappings": {"properties": fields}})
+            )
             numbers = range(len(self.rows[table]))
             for first in numbers[::2000]:
                 while self.write(address, table, numbers[first : first + 2000])["errors"]:
                     time.sleep(1)
         self.call(address, "POST", "/_refresh")
 
-    def rewrite(self, addresses, draw):
+    def rewrite(self, addresses: list[str], draw: random.Random) -> None:
         while not self.over.wait(0.1):
             table = draw.choice(list(COLUMNS))
             try:
@@ -120,7 +135,7 @@ class Run:
             except (OSError, http.client.HTTPException):
                 pass
 
-    def ask(self, addresses, draw):
+    def ask(self, addresses: list[str], draw: random.Random) -> None:
         while not self.over.wait(0.05):
             shape, n = draw.choice(list(self.right))
             address = draw.choice(addresses)
@@ -129,7 +144,7 @@ class Run:
                 answer = self.call(address, "POST", "/_sql", request)
             except urllib.error.HTTPError as error:
                 self.outcomes.append((shape, f"HTTP {error.code}"))
-                print(f"{shape} at {address}: {error.read()[:300]}", file=sys.stderr)
+                print(f"{shape} at {address}: {error.read()[:300]!r}", file=sys.stderr)
                 continue
             except (OSError, ValueError, http.client.HTTPException):
                 self.outcomes.append((shape, "no answer"))
@@ -139,9 +154,12 @@ class Run:
             if answer["stats"]["retries"] or answer["stats"]["hedges"]:
                 self.outcomes.append((shape, "retried or hedged"))
             if not right:
-                print(f"WRONG at {address}: {request}\n{in_order(answer['rows'])[:12]}\n{self.right[shape, n][:12]}", flush=True)
+                print(
+                    f"WRONG at {address}: {request}\n{in_order(answer['rows'])[:12]}\n{self.right[shape, n][:12]}",
+                    flush=True,
+                )
 
-    def deal_faults(self, build):
+    def deal_faults(self, build: Path) -> None:
         """Each node in turn is killed and comes back on this build, and then the next one is paused."""
         for turn in range(self.options.rounds):
             time.sleep(10)
@@ -156,7 +174,7 @@ class Run:
             time.sleep(4)
             os.kill(paused["pid"], signal.SIGCONT)
 
-    def run(self):
+    def run(self) -> Any:
         options = self.options
         sizes = ["--nodes", str(options.nodes), "--base-port", str(options.base_port), "--heap", "1g"]
         self.cluster(options.build, "start", *sizes)
@@ -164,7 +182,9 @@ class Run:
             addresses = [node["http"] for node in self.nodes()]
             self.load(addresses[0])
             for number, client in enumerate([self.rewrite] + [self.ask] * 4):
-                threading.Thread(target=client, args=(addresses, random.Random(f"{options.seed} {number}")), daemon=True).start()
+                threading.Thread(
+                    target=client, args=(addresses, random.Random(f"{options.seed} {number}")), daemon=True
+                ).start()
             self.deal_faults(options.build)
         finally:
             self.over.set()
@@ -185,5 +205,7 @@ if __name__ == "__main__":
     parser.add_argument("--rounds", type=int, default=4, help="of one kill and one pause")
     parser.add_argument("--term-cap", type=int, default=65_000)
     parser.add_argument("--base-port", type=int, default=11_000)
-    parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[2], help="the built checkout to check")
+    parser.add_argument(
+        "--build", type=Path, default=Path(__file__).resolve().parents[2], help="the built checkout to check"
+    )
     sys.exit(0 if Run(parser.parse_args()).run() else 1)

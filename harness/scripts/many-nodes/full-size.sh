@@ -1,3 +1,4 @@
+# shellcheck shell=bash disable=SC2154  # step.sh sets the variables.
 # The steps `serve` and `drive` of step.sh, which includes this file. Each machine publishes a folder over HTTP, and waits for
 # the files that it needs in the others'. If a stage fails the nodes stay up, and `drive` can be given the stages that are left.
 
@@ -109,6 +110,7 @@ sql() {
 
 # For each index, how many nodes hold how many of its shards. A disk has no room for a second share of the orders.
 note_placement() {
+  # shellcheck disable=SC2046  # Its lines are to become one.
   note "placement:" $(curl -s -m 20 "http://${fronts[0]}:$http_port/_cat/shards?h=index,node" | sort | uniq -c |
     awk '{ nodes[$2 " " $1]++ } END { for (key in nodes) print key " on each of " nodes[key] ";" }' | sort)
 }

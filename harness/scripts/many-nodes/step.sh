@@ -34,6 +34,7 @@ turn=45 pause=20     # seconds from one fault to the next, and of a pause
 zone_victims=10
 transport_port=9440 http_port=9240 sql_port=5440
 . "$(dirname "$0")/full-size.sh"
+# shellcheck source=/dev/null
 . "$1"
 shift
 
@@ -147,6 +148,7 @@ found() {
   note "founded"
   until curl -s -m 20 "$health" | grep -Eq "\"number_of_nodes\" *: *$count\b"; do sleep 1; done
   note "joined"
+  # shellcheck disable=SC2046  # Its lines are to become one.
   note "connecting to a server takes, in seconds:" $(for host in "${fronts[@]:0:8}"; do
     curl -s -m 5 -o /dev/null -w '%{time_connect} ' "http://$host:$http_port/"
   done)

@@ -7,14 +7,17 @@ JOIN = """SELECT p.name, p.price, m.country FROM parts p JOIN makers m USING (ma
           WHERE m.country = $1 AND p.n = ANY($2) ORDER BY p.n"""
 
 
-async def main():
+async def main() -> None:
     # Each loan ends with the pool's reset of the session.
     async with asyncpg.create_pool(min_size=1, max_size=1) as pool:
         tables = await pool.fetch("SELECT tablename FROM pg_tables WHERE schemaname = $1", "public")
         assert {"parts", "makers"} <= {row[0] for row in tables}, tables
         columns = "SELECT column_name FROM information_schema.columns WHERE table_name = $1 ORDER BY ordinal_position"
         assert [row[0] for row in await pool.fetch(columns, "makers")] == ["maker", "country"]
-        assert [tuple(row) for row in await pool.fetch(JOIN, "DE", [0, 1, 2])] == [("part 0", 0.5, "DE"), ("part 2", 2.5, "DE")]
+        assert [tuple(row) for row in await pool.fetch(JOIN, "DE", [0, 1, 2])] == [
+            ("part 0", 0.5, "DE"),
+            ("part 2", 2.5, "DE"),
+        ]
         assert await pool.fetchval("SELECT array_agg(country ORDER BY maker) FROM makers") == ["DE", "FR"]
 
         async with pool.acquire() as connection, connection.transaction():

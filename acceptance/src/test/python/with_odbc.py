@@ -5,14 +5,19 @@ import pyodbc
 
 JOIN = """SELECT p.name, p.price, m.country FROM parts p JOIN makers m ON p.maker = m.maker
           WHERE m.country = ? AND p.n < ? ORDER BY p.n"""
-ADDRESS = "Driver={PostgreSQL Unicode};Server=%(PGHOST)s;Port=%(PGPORT)s;Uid=%(PGUSER)s;Database=%(PGDATABASE)s;" % os.environ
+ADDRESS = "Driver={{PostgreSQL Unicode}};Server={PGHOST};Port={PGPORT};Uid={PGUSER};Database={PGDATABASE};".format(
+    **os.environ
+)
 
 for options in ["", "UseDeclareFetch=1;Fetch=700"]:
     for autocommit in [False, True]:
         connection = pyodbc.connect(ADDRESS + options, autocommit=autocommit)
         cursor = connection.cursor()
         assert {"parts", "makers"} <= {row.table_name for row in cursor.tables(tableType="TABLE")}
-        assert [(row.column_name, row.type_name) for row in cursor.columns("makers")] == [("maker", "text"), ("country", "text")]
+        assert [(row.column_name, row.type_name) for row in cursor.columns("makers")] == [
+            ("maker", "text"),
+            ("country", "text"),
+        ]
         for listing in [cursor.primaryKeys, cursor.foreignKeys, cursor.statistics, cursor.rowIdColumns]:
             listing("parts").fetchall()
         cursor.procedures().fetchall()

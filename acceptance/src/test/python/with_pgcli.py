@@ -1,5 +1,6 @@
 # Run by ToolsTest, which loads the data and sets PGHOST and PGPORT. It drives pgcli below its terminal.
 import os
+from typing import Any
 
 from pgcli.completion_refresher import CompletionRefresher
 from pgcli.pgcompleter import PGCompleter
@@ -14,11 +15,11 @@ for refresh in CompletionRefresher.refreshers.values():
     refresh(completer, session)
 
 
-def offered(text):
+def offered(text: str) -> Any:
     return {completion.text for completion in completer.get_completions(Document(text), None)}
 
 
-def rows(text):
+def rows(text: str) -> Any:
     [(_, found, _, status, _, succeeded, _)] = session.run(text, special)
     assert succeeded, status
     return [tuple(row) for row in found]
