@@ -1,5 +1,5 @@
 # Run by OutsideClientsTest, which loads the data and sets PGHOST and PGPORT.
-from datetime import datetime
+from datetime import datetime, timezone
 
 import psycopg
 
@@ -11,7 +11,7 @@ with psycopg.connect() as connection:
     for run in range(16):
         rows = connection.execute(JOIN, ["DE", 2 * run + 1, datetime(2020, 1, 1)], binary=run % 2 == 1).fetchall()
         assert len(rows) == run + 1, rows
-        assert rows[0] == ("part 0", 0.5, datetime(2024, 1, 1, 0, 0, 0, 250000), True, "DE"), rows[0]
+        assert rows[0] == ("part 0", 0.5, datetime(2024, 1, 1, 0, 0, 0, 250000, timezone.utc), True, "DE"), rows[0]
 
     try:
         connection.execute("SELECT nme FROM parts")

@@ -25,7 +25,7 @@ join = (
 with engine.connect() as connection:
     assert pandas.read_sql(join, connection).values.tolist() == [["part 1", "FR"], ["part 3", "FR"]]
     frame = pandas.read_sql_table("parts", connection)
-    assert frame.shape == (5000, 6) and frame["added"].max() == pandas.Timestamp("2024-01-01 00:00:00.25")
+    assert frame.shape == (5000, 6) and frame["added"].max() == pandas.Timestamp("2024-01-01 00:00:00.25Z")
 
 # This goes through DECLARE and FETCH.
 with engine.connect().execution_options(stream_results=True) as connection:

@@ -92,3 +92,8 @@ SELECT json_typeof(j), json_typeof(j -> 0), json_array_length(j), j::text FROM (
 error SELECT '{"a": }'::json
 error SELECT '1 2'::json
 error SELECT '1'::json = '1'::json
+
+-- A search from a place
+SELECT n, array_position(ARRAY[7, 8, NULL, 7], 7, n), array_position(ARRAY[7, 8, NULL, 7], NULL, n) FROM generate_series(-1, 6) n
+SELECT array_position('{}'::int[], 7, NULL), array_position(ARRAY[7], NULL, NULL), array_position(NULL::int[], 7, NULL)
+error SELECT array_position(ARRAY[7], 7, NULL)

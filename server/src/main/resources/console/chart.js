@@ -44,7 +44,9 @@ export function chart({ columns, rows }) {
 function bottomAxis(column, rows) {
   const isTime = /^(date|timestamp)/.test(column.type);
   if (isTime || isNumeric(column)) {
-    const place = row => (isTime ? Date.parse(row[0]) / 1000 : parseFloat(row[0]));
+    // Without an offset, a browser would read it in its own zone.
+    const offset = column.type === 'timestamp without time zone' ? 'Z' : '';
+    const place = row => (isTime ? Date.parse(row[0] + offset) / 1000 : parseFloat(row[0]));
     const xs = [...new Set(rows.map(place))].filter(Number.isFinite).sort((a, b) => a - b);
     return { name: column.name, isTime, xs, place, note: isTime && 'Times are in UTC.' };
   }

@@ -46,7 +46,7 @@ class CatalogTest {
                         "2 name text",
                         "3 maker text",
                         "4 price float8",
-                        "5 added timestamp",
+                        "5 added timestamptz",
                         "6 active bool");
         assertThat(rows(about.getColumns(null, null, "%", "country"), "TABLE_NAME", "ORDINAL_POSITION", "DATA_TYPE"))
                 .contains("makers 2 " + Types.VARCHAR);

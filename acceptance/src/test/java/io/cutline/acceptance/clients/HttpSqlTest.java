@@ -34,8 +34,7 @@ class HttpSqlTest {
                 SELECT p.n, p.price, p.added, p.active, m.country, NULL AS nothing FROM parts p JOIN makers m USING (maker)
                 WHERE m.country = $1 AND p.n < $2 AND p.added > $3 AND p.active = $4""", "FR", 2.5, "2023-01-01T00:00:00Z", true).require();
         assertThat(answer.get("columns").findValuesAsText("type"))
-                .containsExactly(
-                        "integer", "double precision", "timestamp without time zone", "boolean", "text", "text");
+                .containsExactly("integer", "double precision", "timestamp with time zone", "boolean", "text", "text");
         assertThat(answer.get("rows")).hasToString("[[1,1.5,\"2024-01-01T00:00:00.250Z\",true,\"FR\",null]]");
         assertThat(answer.at("/cut/seq_no/parts")).hasSize(4);
         assertThat(answer.at("/cut/age_ms").isNumber()).isTrue();

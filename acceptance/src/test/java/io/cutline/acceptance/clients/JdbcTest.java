@@ -79,7 +79,7 @@ class JdbcTest {
     @Test
     void parameterTypesAreInferred() throws SQLException {
         try (var statement = connection.prepareStatement("SELECT n FROM parts WHERE added > ? AND price < ?")) {
-            assertThat(statement.getParameterMetaData().getParameterTypeName(1)).isEqualTo("timestamp");
+            assertThat(statement.getParameterMetaData().getParameterTypeName(1)).isEqualTo("timestamptz");
             assertThat(statement.getParameterMetaData().getParameterTypeName(2)).isEqualTo("float8");
             assertThat(statement.getMetaData().getColumnTypeName(1)).isEqualTo("int4");
         }

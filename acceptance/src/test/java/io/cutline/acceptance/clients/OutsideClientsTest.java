@@ -102,7 +102,7 @@ class OutsideClientsTest {
                         "public|makers|table|cutline\n",
                         "public|parts|table|cutline\n",
                         "Table \"public.parts\"\nColumn|Type|Collation|Nullable|Default\nn|integer|||\nname|text|||\n",
-                        "added|timestamp without time zone|||\nactive|boolean|||\n",
+                        "added|timestamp with time zone|||\nactive|boolean|||\n",
                         "Name|Owner\npublic|cutline\n(1 row)",
                         "cutline|cutline|UTF8|C|C|");
     }

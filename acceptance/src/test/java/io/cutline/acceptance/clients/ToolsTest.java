@@ -184,7 +184,7 @@ class ToolsTest {
                             .withTarget(new Target().withPackageName("made").withDirectory(dir.toString()))));
             assertThat(dir.resolve("made/tables/Parts.java"))
                     .content()
-                    .contains("Double> PRICE", "LocalDateTime> ADDED");
+                    .contains("Double> PRICE", "OffsetDateTime> ADDED");
             var joined = DSL.using(connection)
                     .selectCount()
                     .from("parts")

@@ -14,7 +14,7 @@ import java.util.SequencedMap;
 final class Fixture {
     private Fixture() {}
 
-    /** A varchar column becomes a keyword field, and a text column a text field. */
+    /** A varchar column becomes a keyword field, a text column a text field, and a timestamp the date field with that time in UTC. */
     static List<Table> tables(Postgres postgres, String script) throws SQLException {
         try (Connection connection = postgres.connect();
                 Statement statement = connection.createStatement()) {

@@ -48,6 +48,10 @@ final class Postgres implements AutoCloseable {
         try (Connection connection = connect();
                 PreparedStatement insert =
                         connection.prepareStatement("INSERT INTO " + table.name() + " VALUES (" + marks + ")")) {
+            try (Statement set = connection.createStatement()) {
+                // As in a document, a time without an offset is in UTC.
+                set.execute("SET TIME ZONE 'UTC'");
+            }
             for (List<Object> row : table.rows()) {
                 for (int i = 0; i < row.size(); i++) {
                     insert.setObject(i + 1, Objects.toString(row.get(i), null), Types.OTHER);
@@ -79,7 +83,7 @@ final class Postgres implements AutoCloseable {
             case "keyword" -> "text";
             case "long" -> "bigint";
             case "double" -> "float8";
-            case "date" -> "timestamp";
+            case "date" -> "timestamptz";
             default -> mappingType;
         };
     }

@@ -118,7 +118,7 @@ final class RandomTerms {
                     default -> typedLiteral(kind);
                 };
             case TEXT -> dice.percent(10) ? "?{text " + RandomTables.text(dice) + "}" : quote(RandomTables.text(dice));
-            case TIME -> quote(RandomTables.time(dice)) + dice.pick("", "", "::date", "::timestamptz");
+            case TIME -> quote(RandomTables.time(dice)) + dice.pick("", "", "::date", "::timestamp");
             case WORDS, BOOLEAN -> typedLiteral(kind);
         };
     }
@@ -131,7 +131,7 @@ final class RandomTerms {
             case TEXT -> quote(RandomTables.text(dice)) + "::text";
             case WORDS -> quote(RandomTables.words(dice)) + "::text";
             case BOOLEAN -> dice.pick("true", "false");
-            case TIME -> "timestamp " + quote(RandomTables.time(dice));
+            case TIME -> "timestamptz " + quote(RandomTables.time(dice));
         };
     }
 

@@ -18,6 +18,7 @@ import java.sql.Types;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
-/** Time zones, against PostgreSQL where the two agree, and against the documents' instants where they differ on purpose. */
+/** Time zones, against PostgreSQL. */
 @ExtendWith(Twins.Shared.class)
 class TimeZonesTest {
     /** Every half hour around the days of 2024 on which the tested zones changed their clocks. */
@@ -46,7 +47,6 @@ class TimeZonesTest {
                               '2024-11-03']::timestamp[]) AS day,
                  generate_series(0, 120) AS n, LATERAL (SELECT day + (n - 48) * interval '30 minutes' AS t) AS tick""";
 
-    private static final Pattern INSTANT = Pattern.compile("(?<!\\?)\\{([^}]*)}");
     private static final Instant NOON = Instant.parse("2024-03-31T12:00:00Z");
 
     private static Twins twins;
@@ -84,9 +84,8 @@ class TimeZonesTest {
             for (String line : Resources.read("sql/zones.sql").lines().toList()) {
                 if (!line.isBlank() && !line.startsWith("--")) {
                     String sql = line.replaceFirst("^error ", "");
-                    Query query = Query.of(INSTANT.matcher(sql).replaceAll("($1)"));
-                    Query spelledOut = Query.of(INSTANT.matcher(sql).replaceAll("(($1) AT TIME ZONE 'UTC')"));
-                    var result = new Comparison(query, unnamed(query.run(ours)), unnamed(spelledOut.run(theirs)));
+                    Query query = Query.of(sql);
+                    var result = new Comparison(query, query.run(ours), query.run(theirs));
                     if (result.verdict() != (sql.equals(line) ? Verdict.SAME_ROWS : Verdict.SAME_ERROR)) {
                         differences.add(result.toString());
                     }
@@ -94,14 +93,6 @@ class TimeZonesTest {
             }
         }
         assertThat(String.join("\n", differences)).isEmpty();
-    }
-
-    /** AT TIME ZONE gives a column its own name. */
-    private static Answer unnamed(Answer answer) {
-        return answer instanceof Answer.Rows(List<String> columns, List<List<Object>> rows)
-                ? new Answer.Rows(
-                        columns.stream().map(c -> c.replaceFirst("\\S+ ", "")).toList(), rows)
-                : answer;
     }
 
     @Test
@@ -156,27 +147,27 @@ class TimeZonesTest {
         List<Object> forms = List.of(
                 Timestamp.from(NOON),
                 NOON.atOffset(ZoneOffset.ofHours(9)),
-                LocalDateTime.ofInstant(NOON, ZoneOffset.UTC));
+                LocalDateTime.ofInstant(NOON, ZoneId.of(zone)));
         try (Connection connection = twins.connect()) {
             for (Object form : forms) {
-                try (PreparedStatement find =
-                        connection.prepareStatement("SELECT at, at::timestamptz FROM ticks WHERE at = ?")) {
+                try (PreparedStatement find = connection.prepareStatement("SELECT at FROM ticks WHERE at = ?")) {
                     for (int run = 0; run < 7; run++) {
                         find.setObject(1, form);
                         ResultSet rows = find.executeQuery();
                         assertThat(rows.next()).isTrue();
                         assertThat(rows.getObject(1, OffsetDateTime.class).toInstant())
                                 .isEqualTo(NOON);
-                        assertThat(rows.getTimestamp(2).toInstant()).isEqualTo(NOON);
+                        assertThat(rows.getTimestamp(1).toInstant()).isEqualTo(NOON);
                     }
                 }
             }
             try (PreparedStatement find =
-                    connection.prepareStatement("SELECT at FROM ticks WHERE at IN (?, ?) ORDER BY 1")) {
+                    connection.prepareStatement("SELECT at::timestamp FROM ticks WHERE at IN (?, ?) ORDER BY 1")) {
                 find.getParameterMetaData();
                 find.setDate(1, Date.valueOf("2024-03-31"));
                 find.setTimestamp(2, Timestamp.from(NOON));
-                assertThat(values(find)).isEqualTo("2024-03-31 00:00:00, 2024-03-31 12:00:00");
+                assertThat(values(find))
+                        .isEqualTo("2024-03-31 00:00:00, 2024-03-31 %tT".formatted(NOON.atZone(ZoneId.of(zone))));
             }
         }
     }
@@ -200,40 +191,55 @@ class TimeZonesTest {
     void overHttpARangeOfInstantsStillReachesTheShards() throws SQLException {
         twins.connect().close();
         JsonNode reply = twins.rest().post("/_sql", """
-                        {"query": "SELECT at, at::timestamptz FROM ticks WHERE at >= $1 AND at < $2::timestamptz + interval '1 day' AND at < now()",
+                        {"query": "SELECT at FROM ticks WHERE at >= $1 AND at < $2::timestamptz + interval '1 day' AND at < now()",
                          "params": ["2024-03-31T21:00:00+09:00", "2024-03-30 14:30"], "time_zone": "Europe/Berlin", "freshness": "latest"}""").require();
-        assertThat(reply.get("rows").toString())
-                .isEqualTo("[[\"2024-03-31T12:00:00Z\",\"2024-03-31T14:00:00+02:00\"]]");
+        assertThat(reply.get("rows").toString()).isEqualTo("[[\"2024-03-31T14:00:00+02:00\"]]");
         JsonNode plan = twins.rest().post("/_sql", """
                         {"query": "EXPLAIN SELECT id FROM ticks WHERE at >= timestamptz '2024-03-30 14:00' + interval '1 day'",
                          "time_zone": "Europe/Berlin"}""").require();
         assertThat(plan.get("rows").toString())
-                .contains("at >= '2024-03-31 12:00:00'")
+                .contains("at >= '2024-03-31 12:00:00+00'")
                 .doesNotContain("CAST");
     }
 
     @Test
-    void overHttpOnlyAnInstantEndsInZ() throws SQLException {
+    void overHttpOnlyAnInstantHasAnOffset() throws SQLException {
         twins.connect().close();
         JsonNode reply = twins.rest().post("/_sql", """
                         {"query": "SELECT max(at), max(at)::timestamptz::timestamp FROM ticks WHERE at = '2024-03-31 12:00'",
                          "time_zone": "Asia/Tokyo", "freshness": "latest"}""").require();
-        assertThat(reply.get("rows").toString()).isEqualTo("[[\"2024-03-31T12:00:00Z\",\"2024-03-31T21:00:00\"]]");
+        assertThat(reply.get("rows").toString()).isEqualTo("[[\"2024-03-31T21:00:00+09:00\",\"2024-03-31T21:00:00\"]]");
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "ticks WHERE at = (SELECT ?::timestamp)",
-                "ticks WHERE at IN (SELECT max(?::timestamp) UNION SELECT NULL)",
-                "ticks JOIN (VALUES (?::timestamp)) wanted (at) USING (at)",
-                "(SELECT at FROM ticks INTERSECT SELECT ?::timestamp) found"
+                "ticks WHERE at = (SELECT ?::timestamptz)",
+                "ticks WHERE at IN (SELECT max(?::timestamptz) UNION SELECT NULL)",
+                "ticks JOIN (VALUES (?::timestamptz)) wanted (at) USING (at)",
+                "(SELECT at FROM ticks INTERSECT SELECT ?::timestamptz) found"
             })
     void aParameterKeepsItsOffsetOnItsWayToAField(String from) throws SQLException {
         try (Connection connection = twins.connect();
-                PreparedStatement find = connection.prepareStatement("SELECT at FROM " + from)) {
+                PreparedStatement find = connection.prepareStatement("SELECT at AT TIME ZONE 'UTC' FROM " + from)) {
             find.setObject(1, "2024-03-31 21:00+09", Types.OTHER);
             assertThat(values(find)).isEqualTo("2024-03-31 12:00:00");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"$1", "$1::date", "$1::timestamp", "$1::timestamptz", "$1::date + interval '0'"})
+    void aShardComparesItsStoredValuesWithAnyKindOfTime(String time) throws SQLException {
+        twins.connect().close();
+        for (boolean inlined : List.of(false, true)) {
+            JsonNode plan = twins.rest()
+                    .post("/_sql", """
+                    {"query": "EXPLAIN SELECT id FROM ticks WHERE at >= %s", "params": [%s], "time_zone": "Europe/Berlin"}""".formatted(
+                            inlined ? time.replace("$1", "'2024-03-31'") : time, inlined ? "" : "\"2024-03-31\""))
+                    .require();
+            assertThat(plan.get("rows").toString())
+                    .contains("at >= '2024-03-30 23:00:00+00'")
+                    .doesNotContain("CAST", "Filter");
         }
     }
 

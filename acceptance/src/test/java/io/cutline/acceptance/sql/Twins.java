@@ -108,6 +108,11 @@ final class Twins implements AutoCloseable {
         return compare(queries, "UTC");
     }
 
+    /** In UTC for an even seed, and for an odd one in a zone that is no whole number of hours from it. */
+    List<Comparison> compare(List<Query> queries, long seed) {
+        return compare(queries, seed % 2 == 0 ? "UTC" : "America/St_Johns");
+    }
+
     List<Comparison> compare(List<Query> queries, String zone) {
         Comparison[] results = new Comparison[queries.size()];
         AtomicInteger next = new AtomicInteger();

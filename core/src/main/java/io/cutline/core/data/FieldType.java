@@ -17,7 +17,7 @@ public enum FieldType {
     @Tag(5)
     BOOLEAN(Type.BOOLEAN),
     @Tag(6)
-    DATE(Type.TIMESTAMP),
+    DATE(Type.TIMESTAMPTZ),
     @Tag(7)
     SHORT(Type.SMALLINT),
     @Tag(8)
@@ -34,7 +34,7 @@ public enum FieldType {
     SCALED_FLOAT(Type.DOUBLE),
     /** To the microsecond. */
     @Tag(13)
-    DATE_NANOS(Type.TIMESTAMP),
+    DATE_NANOS(Type.TIMESTAMPTZ),
     /** As it was written. */
     @Tag(14)
     IP(Type.TEXT),

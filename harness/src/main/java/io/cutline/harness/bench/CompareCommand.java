@@ -18,6 +18,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TimeZone;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
@@ -64,6 +65,8 @@ final class CompareCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
+        // The other engines hold times in UTC with no zone, and pgjdbc gives a session its JVM's.
+        TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
         Suite suite = name.equals("tpch") ? new Tpch(scale) : new Suite.Scripts(Path.of(name));
         Map<String, String> queries = suite.queries();
         queries.keySet().removeIf(only.asMatchPredicate().negate());

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TimeZone;
 import java.util.concurrent.Callable;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
@@ -120,6 +121,8 @@ abstract class DashboardsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
+        // The other engines hold times in UTC with no zone, and pgjdbc gives a session its JVM's.
+        TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
         if (!fault.kinds.isEmpty() && (onPostgres || !cluster.startsCluster())) {
             throw new ParameterException(spec.commandLine(), "--fault needs a cluster that bench starts itself");
         }

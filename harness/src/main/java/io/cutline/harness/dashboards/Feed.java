@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,7 +48,9 @@ public final class Feed {
                 try (ResultSet newest =
                         statement.executeQuery("SELECT max(" + table.timeColumn + ") FROM " + table.name)) {
                     newest.next();
-                    var sinceStart = Duration.between(Company.FIRST_DAY, newest.getObject(1, LocalDateTime.class));
+                    var sinceStart = Duration.between(
+                            Company.FIRST_DAY,
+                            newest.getObject(1, OffsetDateTime.class).toLocalDateTime());
                     clock = Math.max(clock, company.periods(sinceStart));
                 }
             }

@@ -6,9 +6,12 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.postgresql.core.Oid;
+import org.postgresql.jdbc.PgResultSet;
 
 /** A result in 16 bytes, the same from any JDBC driver. It knows text, doubles, timestamps and whole numbers. */
 public record Digest(long rows, long hash) implements Serializable {
@@ -19,7 +22,13 @@ public record Digest(long rows, long hash) implements Serializable {
         ResultSetMetaData columns = result.getMetaData();
         int[] types = new int[columns.getColumnCount()];
         for (int i = 0; i < types.length; i++) {
+            // pgjdbc gives both kinds of timestamp one number.
             types[i] = columns.getColumnType(i + 1);
+            if (types[i] == Types.TIMESTAMP
+                    && result instanceof PgResultSet ours
+                    && ours.getColumnOID(i + 1) == Oid.TIMESTAMPTZ) {
+                types[i] = Types.TIMESTAMP_WITH_TIMEZONE;
+            }
         }
         long rows = 0;
         long hash = 0;
@@ -62,6 +71,7 @@ public record Digest(long rows, long hash) implements Serializable {
             case Types.VARCHAR -> text(result.getString(column));
             case Types.DOUBLE -> Double.doubleToLongBits(result.getDouble(column));
             case Types.TIMESTAMP -> time(result.getObject(column, LocalDateTime.class));
+            case Types.TIMESTAMP_WITH_TIMEZONE -> time(result.getObject(column, OffsetDateTime.class));
             case Types.BOOLEAN, Types.BIT -> result.getBoolean(column) ? 1 : 0;
             default -> result.getLong(column);
         };
@@ -77,6 +87,10 @@ public record Digest(long rows, long hash) implements Serializable {
 
     private static long time(LocalDateTime time) {
         return time == null ? 0 : time.toInstant(ZoneOffset.UTC).toEpochMilli();
+    }
+
+    private static long time(OffsetDateTime time) {
+        return time == null ? 0 : time.toInstant().toEpochMilli();
     }
 
     private static long mix(long hash, long value) {

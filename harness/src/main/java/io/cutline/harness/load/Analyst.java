@@ -92,8 +92,8 @@ final class Analyst {
     private Digest execute(Connection used, Query query) throws SQLException {
         try (PreparedStatement statement = used.prepareStatement(
                 settings.inline() ? query.inlined() : query.kind().sql())) {
-            for (int i = 0; !settings.inline() && i < query.parameters().size(); i++) {
-                statement.setObject(i + 1, query.parameters().get(i));
+            if (!settings.inline()) {
+                query.bind(statement);
             }
             statement.setFetchSize(EXPORT_FETCH_ROWS);
             try (ResultSet rows = statement.executeQuery()) {

@@ -7,7 +7,6 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
-import io.cutline.core.expr.typing.Instants;
 import io.cutline.core.memory.MemoryAccount;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -33,7 +32,6 @@ public final class Workspace {
     private final IdentityHashMap<Node, Boolean> fragile = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Boolean> repeatable = new IdentityHashMap<>();
     private final Set<Node> pinned = Collections.newSetFromMap(new IdentityHashMap<>());
-    private final Instants instants = new Instants();
     private final IdentityHashMap<Node, List<SortKey>> lateralOrders = new IdentityHashMap<>();
     private final BitSet arrivals = new BitSet();
     private int variables;
@@ -42,10 +40,6 @@ public final class Workspace {
 
     public Workspace(MemoryAccount memory) {
         this.memory = memory;
-    }
-
-    public Instants instants() {
-        return instants;
     }
 
     /** Counts literals that the plan will hold although the statement does not spell them out. */
@@ -68,7 +62,7 @@ public final class Workspace {
 
     /** A variable to hold this value. */
     public Ref fresh(Expr value) {
-        return instants.define(fresh(value.type()), List.of(value));
+        return fresh(value.type());
     }
 
     public List<Ref> fresh(List<? extends Expr> like) {
@@ -94,7 +88,7 @@ public final class Workspace {
         }
         Ref variable = fresh(type);
         subqueries.put(variable.index(), subquery);
-        return instants.define(variable, columns);
+        return variable;
     }
 
     public Optional<Subquery> subquery(Expr expr) {

@@ -43,7 +43,7 @@ final class Parameters {
             } else {
                 String text = Message.utf8(bind.bytes(length));
                 values.add(digits.add(
-                        fitting(types.get(i), statement.parse(i, types.get(i).type(), text, zone))));
+                        fitting(types.get(i), TextFormat.parse(types.get(i).type(), text, zone))));
             }
         }
         return values;

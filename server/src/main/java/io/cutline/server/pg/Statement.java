@@ -44,11 +44,6 @@ record Statement(Prepared prepared, String sql, List<Optional<PgType>> declared,
     }
 
     @Override
-    public boolean isInstant(int parameter) {
-        return prepared.isInstant(parameter);
-    }
-
-    @Override
     public Optional<List<Column>> columns() {
         return prepared.columns();
     }

@@ -19,8 +19,7 @@ final class TextValues {
 
     static void write(Bytes out, Vector column, int row, Zone zone) {
         boolean written = switch (column) {
-            case LongVector longs ->
-                (longs.type() != Type.TIMESTAMPTZ || zone.isUtc()) && writeLong(out, longs.type(), longs.values()[row]);
+            case LongVector longs -> writeLong(out, longs.type(), longs.values()[row], zone);
             case DoubleVector doubles -> writeShortDouble(out, doubles.values()[row]);
             case ObjectVector objects -> {
                 if (objects.values()[row] instanceof String text) {
@@ -35,14 +34,15 @@ final class TextValues {
         }
     }
 
-    private static boolean writeLong(Bytes out, Type type, long value) {
+    private static boolean writeLong(Bytes out, Type type, long value, Zone zone) {
         return switch (type) {
             case BOOLEAN -> {
                 out.int8(value != 0 ? 't' : 'f');
                 yield true;
             }
             case DATE -> writeDate(out, value);
-            case TIMESTAMP, TIMESTAMPTZ -> writeTimestamp(out, value, type == Type.TIMESTAMPTZ);
+            case TIMESTAMP -> writeTimestamp(out, value);
+            case TIMESTAMPTZ -> writeInstant(out, value, zone);
             default -> writeInteger(out, value);
         };
     }
@@ -89,7 +89,20 @@ final class TextValues {
         return true;
     }
 
-    private static boolean writeTimestamp(Bytes out, long micros, boolean withZone) {
+    private static boolean writeInstant(Bytes out, long micros, Zone zone) {
+        long offset = zone.offsetSeconds(micros);
+        long minutes = Math.abs(offset) / 60;
+        if (offset % 60 != 0 || minutes >= 100 * 60 || !writeTimestamp(out, micros + offset * 1_000_000)) {
+            return false;
+        }
+        writePair(out, offset < 0 ? '-' : '+', minutes / 60);
+        if (minutes % 60 != 0) {
+            writePair(out, ':', minutes % 60);
+        }
+        return true;
+    }
+
+    private static boolean writeTimestamp(Bytes out, long micros) {
         if (!writeDate(out, Math.floorDiv(micros, MICROS_PER_DAY))) {
             return false;
         }
@@ -99,9 +112,6 @@ final class TextValues {
         writePair(out, ':', second / 60 % 60);
         writePair(out, ':', second % 60);
         writeFraction(out, microOfDay % 1_000_000, 6);
-        if (withZone) {
-            writePair(out, '+', 0);
-        }
         return true;
     }
 

@@ -25,14 +25,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 
 /** A statement's result as JSON, written batch by batch. */
 final class ResultJson {
     private ResultJson() {}
 
-    static void write(JsonGenerator json, Result result, IntPredicate isLocalTime, Zone zone, boolean withSeqNos)
-            throws IOException {
+    static void write(JsonGenerator json, Result result, Zone zone, boolean withSeqNos) throws IOException {
         json.writeStartObject();
         json.writeArrayFieldStart("columns");
         for (Column column : result.columns().orElse(List.of())) {
@@ -44,7 +42,7 @@ final class ResultJson {
         json.writeEndArray();
         json.writeArrayFieldStart("rows");
         for (Optional<Batch> batch = result.next(); batch.isPresent(); batch = result.next()) {
-            rows(json, batch.get(), isLocalTime, zone, result::checkpoint);
+            rows(json, batch.get(), zone, result::checkpoint);
         }
         json.writeEndArray();
         json.writeFieldName("cut");
@@ -53,12 +51,11 @@ final class ResultJson {
         json.writeEndObject();
     }
 
-    private static void rows(JsonGenerator json, Batch batch, IntPredicate isLocalTime, Zone zone, Runnable checkpoint)
-            throws IOException {
+    private static void rows(JsonGenerator json, Batch batch, Zone zone, Runnable checkpoint) throws IOException {
         try {
             Effort.under(checkpoint, () -> {
                 try {
-                    rows(json, batch, isLocalTime, zone);
+                    rows(json, batch, zone);
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
@@ -68,23 +65,12 @@ final class ResultJson {
         }
     }
 
-    private static void rows(JsonGenerator json, Batch batch, IntPredicate isLocalTime, Zone zone) throws IOException {
+    private static void rows(JsonGenerator json, Batch batch, Zone zone) throws IOException {
         Vector[] columns = batch.columns().toArray(Vector[]::new);
-        boolean[] local = new boolean[columns.length];
-        for (int i = 0; i < columns.length; i++) {
-            local[i] = columns[i].type() == Type.TIMESTAMP && isLocalTime.test(i);
-        }
         for (int row = 0; row < batch.rows(); row++) {
             json.writeStartArray();
-            for (int i = 0; i < columns.length; i++) {
-                if (columns[i].isNull(row)) {
-                    json.writeNull();
-                } else if (local[i]) {
-                    // A Z would make it name a moment, which it does not.
-                    json.writeString(iso((Long) columns[i].get(row), Zone.UTC).replace("Z", ""));
-                } else {
-                    value(json, columns[i], row, zone);
-                }
+            for (Vector column : columns) {
+                value(json, column, row, zone);
             }
             json.writeEndArray();
         }
@@ -121,7 +107,8 @@ final class ResultJson {
         switch (type) {
             case BOOLEAN -> json.writeBoolean(value != 0);
             case DATE -> json.writeString(LocalDate.ofEpochDay(value).toString());
-            case TIMESTAMP -> json.writeString(iso(value, Zone.UTC));
+            // A Z would make it name a moment, which it does not.
+            case TIMESTAMP -> json.writeString(iso(value, Zone.UTC).replace("Z", ""));
             case TIMESTAMPTZ -> json.writeString(iso(value, zone));
             default -> json.writeNumber(value);
         }

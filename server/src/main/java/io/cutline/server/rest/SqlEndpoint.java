@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.DigitCount;
+import io.cutline.core.expr.value.TextFormat;
 import io.cutline.server.http.DetailedError;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -131,7 +132,7 @@ public final class SqlEndpoint {
         List<Object> values = IntStream.range(0, params.size())
                 .mapToObj(i -> params.get(i).isNull()
                         ? null
-                        : statement.parse(i, types.get(i), text(params.get(i)), session.timeZone()))
+                        : TextFormat.parse(types.get(i), text(params.get(i)), session.timeZone()))
                 .map(digits::add)
                 .toList();
         try (Result result = session.execute(statement, values)) {
@@ -146,11 +147,7 @@ public final class SqlEndpoint {
             // answer.
             // See journal/benchmark.md.
             ResultJson.write(
-                    json,
-                    result,
-                    statement::isLocalTime,
-                    session.timeZone(),
-                    body.path("explain_cut").asBoolean());
+                    json, result, session.timeZone(), body.path("explain_cut").asBoolean());
         }
     }
 

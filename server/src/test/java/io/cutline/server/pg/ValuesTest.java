@@ -1,12 +1,14 @@
 package io.cutline.server.pg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.core.expr.value.Zones;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.math.BigDecimal;
@@ -82,27 +84,42 @@ class ValuesTest {
                 -1L,
                 Type.INTERVAL,
                 new Interval(1, -2, 3)));
-        samples.forEach((type, value) -> {
-            Bytes bind = new Bytes();
-            List.of(1, 1, 1).forEach(bind::int16);
-            bind.int32(0);
-            BinaryValues.write(bind, Vector.of(type, List.of(value)), 0);
-            bind.setInt32(6, bind.size() - 10);
-            assertThat(Parameters.read(
-                            new Message(drain(bind)),
-                            new Statement(null, "", List.of(), List.of(PgType.of(type))),
-                            Zone.UTC,
-                            _ -> {}))
-                    .containsExactly(value);
-        });
+        samples.forEach((type, value) -> assertThat(sentInBinary(type, value)).containsExactly(value));
+    }
+
+    @Test
+    void anInfiniteTimeIsNotSupportedAndOneBeforeTheCalendarIsOutOfRange() {
+        for (long infinity : new long[] {Long.MIN_VALUE, Long.MAX_VALUE}) {
+            assertThatThrownBy(() -> sentInBinary(Type.TIMESTAMPTZ, infinity + PgType.EPOCH_MICROS))
+                    .hasMessageContaining("not supported");
+            assertThatThrownBy(() -> sentInBinary(Type.DATE, (infinity >> Integer.SIZE) + PgType.EPOCH_DAYS))
+                    .hasMessageContaining("not supported");
+        }
+        assertThatThrownBy(() -> sentInBinary(Type.TIMESTAMP, Long.MIN_VALUE / 2))
+                .hasMessageContaining("out of range");
+    }
+
+    private static List<Object> sentInBinary(Type type, Object value) {
+        Bytes bind = new Bytes();
+        List.of(1, 1, 1).forEach(bind::int16);
+        bind.int32(0);
+        BinaryValues.write(bind, Vector.of(type, List.of(value)), 0);
+        bind.setInt32(6, bind.size() - 10);
+        return Parameters.read(
+                new Message(drain(bind)),
+                new Statement(null, "", List.of(), List.of(PgType.of(type))),
+                Zone.UTC,
+                _ -> {});
     }
 
     private void assertSameText(Type type, Object value) {
+        Zone zone = Zones.ofSetting(
+                List.of("UTC", "Europe/Berlin", "America/St_Johns", "120").get(random.nextInt(4)));
         Bytes out = new Bytes();
-        TextValues.write(out, Vector.of(type, List.of(value)), 0, Zone.UTC);
+        TextValues.write(out, Vector.of(type, List.of(value)), 0, zone);
         assertThat(new String(drain(out), StandardCharsets.UTF_8))
                 .as("seed %d", seed)
-                .isEqualTo(TextFormat.format(type, value));
+                .isEqualTo(TextFormat.format(type, value, zone));
     }
 
     private static byte[] drain(Bytes bytes) {

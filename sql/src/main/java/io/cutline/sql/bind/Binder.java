@@ -66,7 +66,7 @@ public final class Binder {
         this.state = state;
         this.effects = new EffectBinder(query);
         this.outermost = query;
-        this.typing = new Typing(parameters, zone, workspace.instants());
+        this.typing = new Typing(parameters, zone);
         this.parameterCount = parameters.size();
     }
 
@@ -92,13 +92,6 @@ public final class Binder {
                 rows,
                 columns,
                 binder.typing.parameterTypes(),
-                binder.workspace.instants().parameters(),
-                IntStream.range(0, columns.size())
-                        .filter(i -> binder.workspace
-                                .instants()
-                                .isInstant(rows.columns().get(i)))
-                        .boxed()
-                        .toList(),
                 List.copyOf(binder.settings),
                 List.copyOf(binder.indices.values()),
                 Map.copyOf(binder.aliases),

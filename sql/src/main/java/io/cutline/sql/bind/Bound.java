@@ -13,8 +13,6 @@ import java.util.Map;
  * <p>What varies between runs comes as further parameters after the statement's own: first the time, which replaces {@code
  * now()}, and then the value of each of {@code settings}.
  *
- * @param instantParameters the positions of the {@code timestamp} parameters that meet a {@code date} field
- * @param instantColumns the positions of the {@code timestamp} columns that come from one
  * @param indices every index that the query names, as it was when bound
  * @param aliases those that the query names, each with its index
  * @param usesZone whether it holds only in the time zone in which it was bound
@@ -24,8 +22,6 @@ public record Bound(
         Node rows,
         List<Column> columns,
         List<Type> parameterTypes,
-        List<Integer> instantParameters,
-        List<Integer> instantColumns,
         List<String> settings,
         List<IndexInfo> indices,
         Map<String, String> aliases,

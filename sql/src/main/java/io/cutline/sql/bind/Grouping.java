@@ -81,9 +81,7 @@ final class Grouping {
 
     /** The variable that holds an aggregate's result. */
     Ref measure(Typing.Aggregate function, boolean distinct, Expr filter) {
-        return measures.computeIfAbsent(
-                new Measure(function, distinct, filter),
-                _ -> workspace.instants().define(workspace.fresh(function.type()), function.args()));
+        return measures.computeIfAbsent(new Measure(function, distinct, filter), _ -> workspace.fresh(function.type()));
     }
 
     /** The variable that holds {@code GROUPING(keys)}. */

@@ -159,7 +159,7 @@ final class QueryBinder {
                     last.at(),
                     "Cast the output of the non-recursive term.");
         }
-        List<Ref> columns = holding(workspace.fresh(start.columns()), typed);
+        List<Ref> columns = workspace.fresh(start.columns());
         return new Output(
                 new Node.Recursive(table.id(), columns, start, computed(step.rows(), typed.getLast()), distinct),
                 seed.names(),
@@ -193,7 +193,7 @@ final class QueryBinder {
                 written, row -> Lists.map(row.items(), item -> new Field("", terms.bind(item), terms.objectOf(item))));
         Unified unified = unify(rows, "VALUES", written.getFirst().at());
         List<List<Expr>> typed = unified.rows();
-        List<Ref> columns = holding(workspace.fresh(typed.getFirst()), typed);
+        List<Ref> columns = workspace.fresh(typed.getFirst());
         List<String> names = IntStream.rangeClosed(1, columns.size())
                 .mapToObj(i -> "column" + i)
                 .toList();
@@ -240,16 +240,14 @@ final class QueryBinder {
         Node second = computed(right, typed.getLast());
         if (operator == SetOperator.INTERSECT || operator == SetOperator.EXCEPT) {
             Kind kind = operator == SetOperator.INTERSECT ? Kind.SEMI : Kind.ANTI;
-            IntStream.range(0, first.columns().size())
-                    .forEach(i -> workspace.instants().meet(Lists.map(typed, row -> row.get(i))));
             return new Node.Join(kind, first, second, Exprs.and(Terms.same(first.columns(), second.columns())));
         }
         if (operator == SetOperator.INTERSECT_ALL || operator == SetOperator.EXCEPT_ALL) {
             return byCounts(operator == SetOperator.INTERSECT_ALL, counted(first), counted(second));
         }
         return first instanceof Node.Union union
-                ? new Node.Union(holding(union.columns(), typed), Lists.concat(union.arms(), List.of(second)))
-                : new Node.Union(holding(workspace.fresh(first.columns()), typed), List.of(first, second));
+                ? new Node.Union(union.columns(), Lists.concat(union.arms(), List.of(second)))
+                : new Node.Union(workspace.fresh(first.columns()), List.of(first, second));
     }
 
     private Node.Aggregate counted(Node rows) {
@@ -272,13 +270,6 @@ final class QueryBinder {
         Expr one = new Expr.Literal(Type.BIGINT, 1L);
         List<Expr> repeats = List.of(Exprs.call(Op.GENERATE_SERIES, Type.BIGINT, one, times, one));
         return workspace.project(SetCalls.expand(workspace, both, repeats, workspace.fresh(repeats)), left.groupBy());
-    }
-
-    /** Notes that each column takes its values from all these rows. */
-    private List<Ref> holding(List<Ref> columns, List<List<Expr>> rows) {
-        return IntStream.range(0, columns.size())
-                .mapToObj(i -> workspace.instants().define(columns.get(i), Lists.map(rows, row -> row.get(i))))
-                .toList();
     }
 
     /** Casts each column of these rows to the type that its values have in common. */

@@ -142,7 +142,7 @@ final class SelectBinder {
     /** Joins the subqueries of the values to these rows. Names are looked up by one too, so not after the rows are sorted. */
     private Node unnested(Node rows) {
         Unnester unnester = new Unnester(workspace, rows);
-        values.replaceAll(value -> workspace.instants().define(unnester.value(value), List.of(value)));
+        values.replaceAll(unnester::value);
         for (int i = 0; i < objects.size(); i++) {
             if (reader == Reader.CLIENT && objects.get(i).isObject()) {
                 positions.set(i, values.size());

@@ -130,7 +130,6 @@ final class WindowBinder {
         if (scope.aggregates() == null) {
             throw ErrorCode.WINDOWING_ERROR.error("window functions are not allowed in ", scope.clause());
         }
-        List<Expr> sources = List.copyOf(inputs);
         Windows windows = scope.aggregates().windows();
         Query.Window window = windows.resolve(call.over());
         List<Integer> partition;
@@ -151,7 +150,7 @@ final class WindowBinder {
                 written.exclusion());
         scope.aggregates().requireRowValues(inputs, ErrorCode.WINDOWING_ERROR, "a window function");
         return windows.add(
-                new Windows.Use(inputs, partition, order, new WindowCall(kind, type, args, aggregate, frame)), sources);
+                new Windows.Use(inputs, partition, order, new WindowCall(kind, type, args, aggregate, frame)));
     }
 
     private WindowCall.Bound bound(Frame.Unit unit, Query.Bound bound, List<SortKey> order) {

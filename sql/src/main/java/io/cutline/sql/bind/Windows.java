@@ -103,10 +103,8 @@ final class Windows {
                 null, false, base.partition(), Lists.concat(base.order(), window.order()), window.frame(), window.at());
     }
 
-    /** @param sources the values from which its result is taken */
-    Ref add(Use use, List<Expr> sources) {
-        return uses.computeIfAbsent(
-                use, _ -> workspace.instants().define(workspace.fresh(use.call().type()), sources));
+    Ref add(Use use) {
+        return uses.computeIfAbsent(use, _ -> workspace.fresh(use.call().type()));
     }
 
     boolean areReadBy(List<Expr> values) {

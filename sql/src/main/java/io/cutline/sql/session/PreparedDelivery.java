@@ -21,11 +21,6 @@ record PreparedDelivery(Prepared query, UnaryOperator<Result> delivery, boolean 
     }
 
     @Override
-    public boolean isInstant(int parameter) {
-        return query.isInstant(parameter);
-    }
-
-    @Override
     public Optional<List<Column>> columns() {
         return Optional.empty();
     }

@@ -128,16 +128,6 @@ final class PreparedQuery implements Prepared {
     }
 
     @Override
-    public boolean isInstant(int parameter) {
-        return planned.compiled().instantParameters().contains(parameter);
-    }
-
-    @Override
-    public boolean isLocalTime(int column) {
-        return !planned.compiled().instantColumns().contains(column);
-    }
-
-    @Override
     public Optional<List<Column>> columns() {
         return Optional.of(planned.compiled().columns());
     }

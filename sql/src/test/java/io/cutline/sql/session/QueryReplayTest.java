@@ -22,12 +22,16 @@ class QueryReplayTest {
 
     /** What a node would hand on after it has answered so many queries. */
     private static Samples after(int queries, Duration cpuEach) {
+        return after("SELECT count(*) FROM orders", queries, cpuEach);
+    }
+
+    private static Samples after(String query, int queries, Duration cpuEach) {
         FakeNode node = new FakeNode();
         node.cpuOfAQuery = cpuEach;
         SqlService its = node.service();
         try (Session session = its.open(Map.of())) {
             for (int i = 0; i < queries; i++) {
-                try (Result result = session.run("SELECT count(*) FROM orders").next()) {
+                try (Result result = session.run(query).next()) {
                     assertThat(result.next()).isEmpty();
                 }
             }
@@ -40,6 +44,15 @@ class QueryReplayTest {
         returning.whileBinding =
                 () -> returning.nanoTime += (returning.queries.isEmpty() ? first : eachOther).toNanos();
         return service.replay(QueryReplay.LONGEST);
+    }
+
+    @Test
+    void aQueryThatDoesMoreThanAnswerIsNeverReplayed() {
+        assertThat(after("SELECT pg_cancel_backend(employees) FROM suppliers", 3, ofMillis(1))
+                        .all())
+                .isEmpty();
+        assertThat(after("SELECT employees FROM suppliers", 3, ofMillis(1)).all())
+                .isNotEmpty();
     }
 
     @Test

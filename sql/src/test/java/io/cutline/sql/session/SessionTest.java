@@ -45,6 +45,37 @@ class SessionTest {
     }
 
     @Test
+    void settingsThatOnlySavepointsKeepAreCharged() {
+        run("BEGIN");
+        for (int i = 0; i < 20; i++) {
+            run("SET app.note = '" + "x".repeat(100_000) + "'; SAVEPOINT s" + i);
+        }
+        assertThat(node.memory.used()).isGreaterThan(2_000_000);
+        run("RELEASE s0");
+        assertThat(node.memory.used()).isLessThan(300_000);
+    }
+
+    @Test
+    void aSavepointNeedsABlockAndACursorIsUndoneWithTheMessageThatDeclaredIt() {
+        session.beginImplicit();
+        fails("SAVEPOINT s", ErrorCode.NO_TRANSACTION);
+
+        session.beginImplicit();
+        Session.Subtransaction message = session.subtransaction();
+        run("SET app.note = 'x'; DECLARE c CURSOR FOR " + QUERY);
+        assertThat(message.isRolledBack()).isFalse();
+        fails("SELECT nothing", ErrorCode.UNDEFINED_COLUMN);
+        assertThat(message.isRolledBack()).isTrue();
+        fails("SHOW app.note", ErrorCode.UNDEFINED_SETTING);
+    }
+
+    @Test
+    void aChangeOfRightsCannotBeUndoneAndSoMustComeByItself() {
+        session.beginImplicit();
+        fails("GRANT SELECT ON orders TO ann; SELECT 1 / 0", ErrorCode.ACTIVE_TRANSACTION);
+    }
+
+    @Test
     void aLongStatementIsChargedForAsLongAsItIsKept() {
         String query = QUERY + " WHERE buyer_id IN (0" + ", 1".repeat(10_000) + ")";
         run(query);
@@ -422,12 +453,11 @@ class SessionTest {
 
     @Test
     void queriesThatDifferInLiteralsShareAPlanAcrossSessions() {
-        run(
-                "SELECT 1 FROM orders WHERE status = 'open' AND buyer_id IN (1, 2) AND created_at >= TIMESTAMP '1970-01-01'");
+        run("SELECT 1 FROM orders WHERE status = 'open' AND buyer_id IN (1, 2) AND created_at >= '1970-01-01'");
         Plan first = lastQuery().plan();
         try (Session other = service.open(Map.of())) {
             other.run(
-                            "select 1 from orders where status='gone' and buyer_id in (3,4) and created_at >= timestamp '1970-01-01 00:00:01'")
+                            "select 1 from orders where status='gone' and buyer_id in (3,4) and created_at >= '1970-01-01 00:00:01'")
                     .next();
         }
         assertThat(lastQuery().plan()).isSameAs(first);

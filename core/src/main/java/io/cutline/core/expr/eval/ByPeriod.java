@@ -6,72 +6,96 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Unit;
+import io.cutline.core.expr.value.Zone;
+import io.cutline.core.expr.value.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
- * A function of a time that has one value throughout each day, hour or minute of UTC, as {@code date_trunc} has. If a batch spans
- * far fewer of those periods than it has rows, the function is evaluated once for each period.
+ * A function of a time that has one value throughout each local day, hour or minute, as {@code date_trunc} has. If a batch spans
+ * far fewer of those periods than it has rows, the function is evaluated for one row of each period.
  *
  * @param function reads the time as its only column
  */
-record ByPeriod(Node time, long periodMicros, Node function) implements Node {
+record ByPeriod(Node time, Zone zone, long periodMicros, Node function) implements Node {
     private static final Set<Unit> FIELDS_OF_DAY = EnumSet.of(Unit.DOW, Unit.ISODOW, Unit.DOY, Unit.ISOYEAR);
+    private static final long DAY = Unit.DAY.longestMicros();
 
     /** @param args those of the call, compiled */
     static Node orRowByRow(Expr.Call call, List<Node> args) {
-        long periodMicros = periodOf(call);
-        if (periodMicros == 0) {
+        int timeAt = call.op() == Op.CAST || call.op() == Op.CAST_IN_ZONE ? 0 : 1;
+        Optional<Zone> zone = args.size() == timeAt + 1
+                ? Optional.of(Zone.UTC)
+                : textOf(call.args().getLast()).flatMap(Zones::find);
+        long periodMicros = zone.isPresent() && call.arg(timeAt).type().isTimestamp() ? periodOf(call) : 0;
+        // An hour that the clocks repeat has two starts.
+        if (periodMicros == 0
+                || (call.op() == Op.DATE_TRUNC
+                        && periodMicros < DAY
+                        && !zone.get().isUtc())) {
             return RowFunction.of(call, args);
         }
         List<Node> overColumn = new ArrayList<>(args);
-        overColumn.set(args.size() - 1, rows -> rows.column(0));
-        return new ByPeriod(args.getLast(), periodMicros, RowFunction.of(call, overColumn));
+        overColumn.set(timeAt, rows -> rows.column(0));
+        return new ByPeriod(args.get(timeAt), zone.get(), periodMicros, RowFunction.of(call, overColumn));
     }
 
-    /** 0 if it has none. A zone would be the last argument. */
+    /** 0 if it has none. */
     private static long periodOf(Expr.Call call) {
-        long day = Unit.DAY.longestMicros();
-        if (!call.args().getLast().type().isTimestamp()) {
-            return 0;
-        } else if (call.op() == Op.CAST) {
-            return call.type() == Type.DATE ? day : 0;
+        if (call.op() == Op.CAST || call.op() == Op.CAST_IN_ZONE) {
+            return call.type() == Type.DATE ? DAY : 0;
         }
-        return call.arg(0) instanceof Expr.Literal literal && literal.value() instanceof String name
-                ? Unit.find(name)
-                        .map(unit -> FIELDS_OF_DAY.contains(unit) ? day : Math.min(day, unit.longestMicros()))
-                        .filter(micros -> micros >= Unit.MINUTE.longestMicros())
-                        .orElse(0L)
-                : 0;
+        return textOf(call.arg(0))
+                .flatMap(Unit::find)
+                .map(unit -> FIELDS_OF_DAY.contains(unit) ? DAY : Math.min(DAY, unit.longestMicros()))
+                .filter(micros -> micros >= Unit.MINUTE.longestMicros())
+                .orElse(0L);
+    }
+
+    private static Optional<String> textOf(Expr expr) {
+        return expr instanceof Expr.Literal literal && literal.value() instanceof String text
+                ? Optional.of(text)
+                : Optional.empty();
     }
 
     @Override
     public Vector evaluate(Rows rows) {
         LongVector times = (LongVector) time.evaluate(rows);
-        long[] values = times.values();
+        long[] local = zone.isUtc() ? times.values() : onTheClock(times.values());
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
-        for (int row = 0; row < values.length; row++) {
+        for (int row = 0; row < local.length; row++) {
             if (!times.isNull(row)) {
-                earliest = Math.min(earliest, values[row]);
-                latest = Math.max(latest, values[row]);
+                earliest = Math.min(earliest, local[row]);
+                latest = Math.max(latest, local[row]);
             }
         }
         long first = Math.floorDiv(earliest, periodMicros);
         long periods = Math.floorDiv(latest, periodMicros) - first + 1;
-        if (earliest > latest || periods > values.length / 2) {
+        if (earliest > latest || periods > local.length / 2) {
             return apply(times, rows.scratch());
         }
-        long[] starts = new long[(int) periods];
-        Arrays.setAll(starts, period -> (first + period) * periodMicros);
-        int[] periodOf = new int[values.length];
-        for (int row = 0; row < values.length; row++) {
-            periodOf[row] = times.isNull(row) ? -1 : (int) ((values[row] - starts[0]) / periodMicros);
+        int[] rowOf = new int[(int) periods];
+        Arrays.fill(rowOf, -1);
+        int[] periodOf = new int[local.length];
+        for (int row = 0; row < local.length; row++) {
+            periodOf[row] = times.isNull(row) ? -1 : (int) ((local[row] - first * periodMicros) / periodMicros);
+            if (periodOf[row] >= 0) {
+                rowOf[periodOf[row]] = row;
+            }
         }
-        return apply(new LongVector(times.type(), starts, null), rows.scratch()).gather(periodOf, periodOf.length);
+        return apply(times.gather(rowOf, rowOf.length), rows.scratch()).gather(periodOf, periodOf.length);
+    }
+
+    private long[] onTheClock(long[] instants) {
+        long[] local = new long[instants.length];
+        Arrays.setAll(local, row -> instants[row] + TimeUnit.SECONDS.toMicros(zone.offsetSeconds(instants[row])));
+        return local;
     }
 
     private Vector apply(Vector times, Scratch scratch) {

@@ -82,7 +82,7 @@ final class Compiler {
             case COALESCE -> Choice.coalesce(call.type(), args);
             case FAILS -> new Trial(args.getFirst());
             case CAST -> cast(call, args);
-            case DATE_TRUNC, EXTRACT -> ByPeriod.orRowByRow(call, args);
+            case DATE_TRUNC, EXTRACT, CAST_IN_ZONE -> ByPeriod.orRowByRow(call, args);
             case WIDTH_BUCKET -> SortedBuckets.of(call, args).orElseGet(() -> RowFunction.of(call, args));
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
                 Arithmetic.handles(call)

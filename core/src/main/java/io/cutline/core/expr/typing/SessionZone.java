@@ -18,12 +18,10 @@ import java.util.List;
  */
 final class SessionZone {
     private final Zone zone;
-    private final Instants instants;
     private boolean used;
 
-    SessionZone(Zone zone, Instants instants) {
+    SessionZone(Zone zone) {
         this.zone = zone;
-        this.instants = instants;
     }
 
     /** Whether any expression so far would be another in some other zone. */
@@ -50,10 +48,11 @@ final class SessionZone {
                 : Coercion.convert(expr, type);
     }
 
-    private boolean dependsOnZone(Expr expr, Type type) {
+    private static boolean dependsOnZone(Expr expr, Type type) {
+        boolean isReadWhenBound = expr instanceof Expr.Param && expr.type() == Type.UNKNOWN;
         return (expr.type().scalar() == Type.TIMESTAMPTZ) != (type.scalar() == Type.TIMESTAMPTZ)
                 && Casts.exists(expr.type(), type)
-                && !instants.isInstant(expr);
+                && !isReadWhenBound;
     }
 
     /** Takes a call that one of the {@link Builtins} has just made. */

@@ -43,18 +43,15 @@ public final class Typing {
     private static final Set<String> GATHERING = Set.of("string_agg", "percentile_cont", "percentile_disc", "mode");
 
     private final List<Type> params;
-    private final Instants instants;
     private final SessionZone zone;
 
     /**
      * @param declaredParams the types that the client gave, with UNKNOWN for those to infer
      * @param zone the session's
-     * @param instants must hear of each column before an expression reads it
      */
-    public Typing(List<Type> declaredParams, Zone zone, Instants instants) {
+    public Typing(List<Type> declaredParams, Zone zone) {
         this.params = new ArrayList<>(declaredParams);
-        this.instants = instants;
-        this.zone = new SessionZone(zone, instants);
+        this.zone = new SessionZone(zone);
     }
 
     public static Expr string(String text) {
@@ -425,11 +422,9 @@ public final class Typing {
     }
 
     private List<Expr> coerceEach(List<Expr> exprs, List<Type> types) {
-        List<Expr> coerced = IntStream.range(0, exprs.size())
+        return IntStream.range(0, exprs.size())
                 .mapToObj(i -> coerce(exprs.get(i), types.get(i)))
                 .toList();
-        instants.meet(coerced);
-        return coerced;
     }
 
     private static List<Type> types(List<Expr> exprs) {

@@ -51,15 +51,6 @@ public final class TextFormat {
         return parse(type, text, Zone.UTC);
     }
 
-    /**
-     * A {@code timestamp} in UTC. Where PostgreSQL would drop a zone that follows the time of day, this heeds it. After a
-     * date alone it does not, since that names a day and no instant.
-     */
-    public static Object parseInstant(String text) {
-        boolean timed = TimeText.hasTimeOfDay(Strings.trim(text, SPACE, true, true));
-        return parse(timed ? Type.TIMESTAMPTZ : Type.TIMESTAMP, text);
-    }
-
     /** The boxed value, or the error that PostgreSQL gives. The zone is that of a {@code timestamptz} that names none. */
     public static Object parse(Type type, String text, Zone zone) {
         String bare = Strings.trim(text, SPACE, true, true);

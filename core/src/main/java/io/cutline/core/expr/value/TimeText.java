@@ -110,11 +110,6 @@ final class TimeText {
                 : zone.toInstant(Times.timestamp(day, time));
     }
 
-    static boolean hasTimeOfDay(String text) {
-        Matcher parts = INPUT.matcher(text);
-        return text.length() <= MAX_LENGTH && parts.matches() && parts.group("hour") != null;
-    }
-
     /** A plain word that is no zone may have been meant as anything. */
     private static Zone zone(String name, Type type, String text) {
         return Zones.find(name)

@@ -11,7 +11,6 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
-import io.cutline.core.expr.typing.Instants;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.Zone;
 import java.math.BigDecimal;
@@ -30,7 +29,7 @@ class EvaluatorTest {
     private static final Batch BATCH =
             new Batch(7, List.of(Vector.of(Type.INTEGER, Arrays.asList(2, 0, null, -3, 3, 0, 12))));
 
-    private final Typing typing = new Typing(List.of(), Zone.UTC, new Instants());
+    private final Typing typing = new Typing(List.of(), Zone.UTC);
     private final Expr quotient = typing.operator("/", Typing.number("12"), N);
     private final Expr isZero = typing.operator("=", N, Typing.number("0"));
 
@@ -88,7 +87,7 @@ class EvaluatorTest {
 
     @Test
     void aBoundParameterLeavesTheColumnUncast() {
-        Typing withParam = new Typing(List.of(Type.NUMERIC), Zone.UTC, new Instants());
+        Typing withParam = new Typing(List.of(Type.NUMERIC), Zone.UTC);
         Expr condition = withParam.operator("<", withParam.param(0), N);
         Expr bound = Exprs.bind(condition, List.of(new Expr.Literal(Type.NUMERIC, new BigDecimal("2.5"))), 0);
 
