@@ -9,6 +9,7 @@ import io.cutline.tools.client.RestClient;
 import io.cutline.tools.util.Threads;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,5 +1,6 @@
 package io.cutline.acceptance.clients;
 
+import static io.cutline.acceptance.Needs.needs;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -120,7 +121,7 @@ class OperatingTest {
 
     @Test
     void psqlManagesRolesAndListsThem() throws IOException, SQLException {
-        Program.needs(Program.isInstalled("psql"), "psql");
+        needs(Program.isInstalled("psql"), "psql");
         assertThat(psql(
                         "CREATE ROLE clerks",
                         "GRANT ALL ON sales, \"pay*\" TO clerks",
@@ -327,7 +328,7 @@ class OperatingTest {
                 .isNotEmpty()
                 .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
 
-        Program.needs(Program.isInstalled("promtool"), "promtool");
+        needs(Program.isInstalled("promtool"), "promtool");
         Program.run(
                         Map.of(),
                         "sh",

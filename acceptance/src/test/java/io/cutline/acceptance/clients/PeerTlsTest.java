@@ -11,7 +11,6 @@ import io.cutline.server.security.Authority;
 import io.cutline.server.security.Credentials;
 import io.cutline.server.security.FirstUser;
 import io.cutline.server.security.Verifier;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -90,10 +89,7 @@ class PeerTlsTest {
 
     private NettyTransport listen(Optional<PeerTls> tls) throws IOException {
         var transport = new NettyTransport(
-                "n" + transports.size(),
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                tls,
-                new SimpleMeterRegistry());
+                "n" + transports.size(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls);
         transports.add(transport);
         transport.serve(ECHO, (_, text) -> {
             served.incrementAndGet();

@@ -1,6 +1,6 @@
 package io.cutline.acceptance.clients;
 
-import static io.cutline.acceptance.clients.Program.needs;
+import static io.cutline.acceptance.Needs.needs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.zaxxer.hikari.HikariDataSource;
