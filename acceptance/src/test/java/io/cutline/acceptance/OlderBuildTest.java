@@ -111,12 +111,12 @@ class OlderBuildTest {
     }
 
     @Test
-    void aNodeOfAnEarlierBuildOfThisFormatIsRefused() throws Exception {
+    void aNodeOfAnEarlierBuildOfAReadableFormatIsRefused() throws Exception {
         Path older = olderBuild(FORMAT_4);
         try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
             int seed = Integer.parseInt(cluster.node(0).sql().split(":")[1]) + 2;
             try (Program guest = start(node(older, dir.resolve("guest"), seed, seed + 4))) {
-                guest.awaitOutput("it speaks version 5 of the protocol, not 4");
+                guest.awaitOutput("it speaks version 6 of the protocol, not 4");
                 awaitLine(cluster.dir().resolve("n0.log"), "Refused node guest: it speaks version 4 of the protocol");
             }
         }
@@ -124,7 +124,7 @@ class OlderBuildTest {
 
     /** Some writes are in committed shards, and on the two nodes that are killed the later ones are only in the logs. */
     @Test
-    void theFoldersOfAnEarlierBuildOfThisFormatOpenWithNothingLost() throws Exception {
+    void theFoldersOfAnEarlierBuildOfAReadableFormatOpenWithNothingLost() throws Exception {
         Path older = olderBuild(FORMAT_4);
         Path cluster = dir.resolve("cluster");
         String folder = "--dir=" + cluster;

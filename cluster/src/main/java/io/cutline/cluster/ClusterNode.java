@@ -14,6 +14,7 @@ import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
+import io.cutline.cluster.meta.OlderMetadata;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftSettings;
@@ -90,6 +91,7 @@ public final class ClusterNode implements AutoCloseable {
                 false,
                 config.traits());
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
+        OlderMetadata.requireReadable(folder);
         transport = own(new NettyTransport(config.name(), config.bind(), config.tls()));
         shardStore = own(new LuceneShardStore(ProjectionMode.inForce(), memory, cpu, System::nanoTime));
         Scheduler pings = own(new ThreadScheduler("pings"));

@@ -50,6 +50,8 @@ public final class DataFolder implements AutoCloseable {
     private final String node;
     private final Lock lock;
     private final List<Path> identityFiles;
+    private final Object identityLock = new Object();
+    private volatile boolean stamped;
     private boolean closed;
 
     private DataFolder(Path root, String node, Lock lock) {
@@ -106,6 +108,7 @@ public final class DataFolder implements AutoCloseable {
         } else if (!identity.get().node().equals(node)) {
             throw refusal("belongs to node " + identity.get().node() + ", not to " + node);
         }
+        stamped = CheckedFile.isCurrent(identityFiles.getFirst()) && CheckedFile.isCurrent(identityFiles.getLast());
         for (Path left : children(root.resolve("trash"))) {
             IOUtils.rm(left);
         }
@@ -160,8 +163,25 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private void write(Identity identity) throws IOException {
-        for (Path file : identityFiles) {
-            CheckedFile.write(file, Identity.class, identity);
+        synchronized (identityLock) {
+            for (Path file : identityFiles) {
+                CheckedFile.write(file, Identity.class, identity);
+            }
+            stamped = true;
+        }
+    }
+
+    /** Whether the folder has this build's format. Until then the older build that wrote it can still open it. */
+    public boolean isStamped() {
+        return stamped;
+    }
+
+    /** Makes older builds refuse the folder. It comes before anything is stored that they would misread. */
+    public void stamp() throws IOException {
+        if (!stamped) {
+            synchronized (identityLock) {
+                write(new Identity(node, readRoster()));
+            }
         }
     }
 

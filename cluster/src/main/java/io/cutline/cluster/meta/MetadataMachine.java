@@ -159,7 +159,7 @@ final class MetadataMachine implements Machine {
         restore(checkpoint);
     }
 
-    private static Optional<Checkpoint> read(Path folder) throws IOException {
+    static Optional<Checkpoint> read(Path folder) throws IOException {
         return CheckedFile.read(folder.resolve(FILE), Checkpoint.class);
     }
 }

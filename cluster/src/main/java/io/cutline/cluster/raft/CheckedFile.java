@@ -13,7 +13,9 @@ import org.apache.lucene.util.IOUtils;
 /** A small file that holds one record, with a format version and a checksum. A crash leaves the old record or the new. */
 public final class CheckedFile {
     /** Stands for the whole data folder, logs and segments included: a node reads its identity file before anything else. */
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
+
+    private static final int OLDEST_READABLE = 4;
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -40,6 +42,29 @@ public final class CheckedFile {
 
     /** Empty if there is no such file. Throws CorruptReplicaException if it is damaged. */
     public static <T> Optional<T> read(Path file, Class<T> type) throws IOException {
+        Optional<Contents> contents = contentsOf(file);
+        try {
+            return contents.map(read -> Codec.of(type).decode(read.body()));
+        } catch (IllegalArgumentException e) {
+            // The checksum is right, so this is no damage, and the file must not be set aside.
+            throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Whether the file is there, sound, and of this build's format, which older builds refuse. */
+    public static boolean isCurrent(Path file) throws IOException {
+        try {
+            return contentsOf(file)
+                    .filter(contents -> contents.version() == FORMAT_VERSION)
+                    .isPresent();
+        } catch (CorruptReplicaException damaged) {
+            return false;
+        }
+    }
+
+    private record Contents(int version, byte[] body) {}
+
+    private static Optional<Contents> contentsOf(Path file) throws IOException {
         if (Files.notExists(file)) {
             return Optional.empty();
         }
@@ -54,18 +79,13 @@ public final class CheckedFile {
         if (checksum != checksum(version, body)) {
             throw new CorruptReplicaException(file + " does not match its checksum", null);
         }
-        if (version != FORMAT_VERSION) {
+        if (version < OLDEST_READABLE || version > FORMAT_VERSION) {
             throw new IOException(
-                    ("%s has format %d, and this version of Cutline reads only format %d. Nothing was changed. "
+                    ("%s has format %d, and this version of Cutline reads only formats %d to %d. Nothing was changed. "
                                     + "Run the version that wrote it; `cutline backup` there and `cutline restore` here move the indices")
-                            .formatted(file, version, FORMAT_VERSION));
+                            .formatted(file, version, OLDEST_READABLE, FORMAT_VERSION));
         }
-        try {
-            return Optional.of(Codec.of(type).decode(body));
-        } catch (IllegalArgumentException e) {
-            // The checksum is right, so this is no damage, and the file must not be set aside.
-            throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
-        }
+        return Optional.of(new Contents(version, body));
     }
 
     private static int checksum(int version, byte[] body) {

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -65,12 +66,16 @@ record LogSegment(Path file, long start, OptionalLong end) {
     }
 
     Contents read() throws IOException {
+        return read(_ -> {});
+    }
+
+    Contents read(Consumer<LogEntryProto> onEntry) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         List<Machine.Position> entries = new ArrayList<>();
         int offset = 0;
         if (Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER)) {
             offset = HEADER.length;
-            for (int size; (size = readEntry(bytes, offset, entries)) > 0; ) {
+            for (int size; (size = readEntry(bytes, offset, entries, onEntry)) > 0; ) {
                 offset += size;
             }
         }
@@ -87,7 +92,7 @@ record LogSegment(Path file, long start, OptionalLong end) {
         List<Machine.Position> entries = new ArrayList<>();
         int from = 0;
         int end = HEADER.length;
-        for (int size; (size = readEntry(bytes, end, entries)) > 0; ) {
+        for (int size; (size = readEntry(bytes, end, entries, _ -> {})) > 0; ) {
             end += size;
             if (entries.getLast().index() <= index) {
                 from = end;
@@ -127,7 +132,8 @@ record LogSegment(Path file, long start, OptionalLong end) {
     }
 
     /** Adds the entry at this offset and gives its size, or gives 0 if there is no sound entry. */
-    private int readEntry(byte[] bytes, int offset, List<Machine.Position> entries) throws IOException {
+    private int readEntry(byte[] bytes, int offset, List<Machine.Position> entries, Consumer<LogEntryProto> onEntry)
+            throws IOException {
         try {
             CodedInputStream in = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
             int length = in.readRawVarint32();
@@ -145,6 +151,7 @@ record LogSegment(Path file, long start, OptionalLong end) {
                 return 0;
             }
             entries.add(new Machine.Position(entry.getTerm(), entry.getIndex()));
+            onEntry.accept(entry);
             return prefix + length + Integer.BYTES;
         } catch (InvalidProtocolBufferException e) {
             return 0;

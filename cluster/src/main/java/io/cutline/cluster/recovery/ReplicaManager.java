@@ -82,6 +82,9 @@ public final class ReplicaManager implements AutoCloseable {
             return;
         }
         Duties.Known known = duties.now();
+        if (known.complete() || !known.replicas().isEmpty()) {
+            stampFolder();
+        }
         admitted = admitted || allAreAdmitted(applied);
         replicas.values().removeIf(ManagedReplica::hasEnded);
         known.replicas().forEach((group, assignment) -> replica(group).assign(assignment));
@@ -124,6 +127,14 @@ public final class ReplicaManager implements AutoCloseable {
 
     private ManagedReplica replica(UUID group) {
         return replicas.computeIfAbsent(group, _ -> ManagedReplica.start(group, folder.replica(group), context));
+    }
+
+    private void stampFolder() {
+        try {
+            folder.stamp();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Set<UUID> groupsOnDisk() {
