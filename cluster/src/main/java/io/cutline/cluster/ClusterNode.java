@@ -19,7 +19,6 @@ import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
-import io.cutline.cluster.recovery.LossNotices;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaManager;
 import io.cutline.cluster.state.Admin;
@@ -110,18 +109,16 @@ public final class ClusterNode implements AutoCloseable {
                 () -> discovery.roster().map(Roster::group),
                 health.disk()::unwritableFor,
                 health.disk()::isSlow);
-        metadata = new MetadataService(detours, raft, scheduler, config.rebuildAfter(), new SecureRandom());
-        logins = new Logins(detours.withoutPings(), scheduler, catalog::state, catalog::holdsLease);
-        LossNotices notices = new LossNotices(
-                detours,
-                own(new ThreadScheduler("loss notices", BootClock::nanoTime)),
+        metadata = new MetadataService(
+                detours, raft, scheduler, config.rebuildAfter(), config.writeLease(), new SecureRandom());
+        logins = new Logins(
+                detours.withoutPings(),
+                scheduler,
                 catalog,
-                folder.lossNotices(),
-                Thread::startVirtualThread);
+                version -> catalog.spreadToWriters(version, Optional.empty(), config.writeLease()));
         data = own(new DataService(
                 detours,
                 catalog,
-                notices::noneAbout,
                 raft,
                 shardStore,
                 new WriteAdmission(config.data(), memory.child(MemoryUse.WRITES)),
@@ -144,7 +141,8 @@ public final class ClusterNode implements AutoCloseable {
                 discovery::roster,
                 new ReplicaCalls(transport),
                 new StatusCollector(transport, scheduler),
-                documents));
+                documents,
+                config.writeLease()));
         meters.gauge("cutline.metadata.version", catalog, client ->
                 (double) client.state().version());
         Gauge.builder("cutline.replication.lag", data::lagInEntries)

@@ -18,6 +18,7 @@ import java.util.Optional;
  * @param seeds transport addresses. The nodes that found a cluster are given the same list, and are in it
  * @param seedsKeptUp whether whatever starts this node makes every new node one of its seeds, so that it may grow from one
  * @param rebuildAfter how long a node may stay away before its replicas are rebuilt elsewhere
+ * @param writeLease how long a node serves documents and admits users without the metadata. All nodes must have the same
  * @param tls without it the transport is in clear, and answers anyone
  */
 public record NodeConfig(
@@ -32,8 +33,12 @@ public record NodeConfig(
         List<String> seeds,
         boolean seedsKeptUp,
         Duration rebuildAfter,
+        Duration writeLease,
         Optional<PeerTls> tls) {
     public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofSeconds(60);
+
+    /** A longer one is as safe, but every forced act waits it out. See journal/write-lease.md. */
+    public static final Duration WRITE_LEASE = Duration.ofSeconds(60);
 
     public NodeConfig {
         seeds = List.copyOf(seeds);

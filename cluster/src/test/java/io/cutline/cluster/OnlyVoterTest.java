@@ -52,7 +52,7 @@ class OnlyVoterTest {
             } finally {
                 woken.complete(null);
             }
-            eventually().until(() -> predecessor.catalog().stillNamed().isCompletedExceptionally());
+            eventually().until(() -> !predecessor.catalog().holdsWriteLease());
         }
     }
 

@@ -50,6 +50,7 @@ final class TestCluster implements AutoCloseable {
     private boolean seedsKeptUp = true;
     private boolean founded;
     private Duration rebuildAfter = Duration.ofMinutes(10);
+    private Duration writeLease = Duration.ofSeconds(15);
 
     /** Nodes 0 to {@code seeds - 1} are the seeds. None is started. When all first run, the cluster is founded. */
     TestCluster(Path root, int seeds) {
@@ -115,6 +116,12 @@ final class TestCluster implements AutoCloseable {
         return this;
     }
 
+    /** Before any node starts. */
+    TestCluster writeLease(Duration length) {
+        writeLease = length;
+        return this;
+    }
+
     TestCluster start(int... nodes) throws IOException {
         for (int node : nodes) {
             startAs(node, name(node), disk(node));
@@ -136,6 +143,7 @@ final class TestCluster implements AutoCloseable {
                 seeds,
                 seedsKeptUp,
                 rebuildAfter,
+                writeLease,
                 Optional.empty());
         running.put(node, ClusterNode.start(config, new SimpleMeterRegistry()));
         if (!founded && IntStream.range(0, seeds.size()).allMatch(running::containsKey)) {

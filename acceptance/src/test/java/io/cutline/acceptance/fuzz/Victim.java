@@ -81,6 +81,7 @@ final class Victim implements AutoCloseable {
                 List.of(text(transport)),
                 false,
                 NodeConfig.DEFAULT_REBUILD_AFTER,
+                NodeConfig.WRITE_LEASE,
                 Optional.empty());
         try {
             node = Node.start(config, http, sql, Optional.empty());

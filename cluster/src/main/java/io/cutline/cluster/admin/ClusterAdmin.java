@@ -7,7 +7,6 @@ import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.recovery.LossNotices;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Author;
@@ -39,7 +38,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -73,6 +71,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private final ReplicaCalls replicas;
     private final StatusCollector statusCollector;
     private final Documents documents;
+    private final Duration writeLease;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     public ClusterAdmin(
@@ -80,12 +79,14 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             Supplier<Optional<Roster>> roster,
             ReplicaCalls replicas,
             StatusCollector statusCollector,
-            Documents documents) {
+            Documents documents,
+            Duration writeLease) {
         this.metadata = metadata;
         this.roster = roster;
         this.replicas = replicas;
         this.statusCollector = statusCollector;
         this.documents = documents;
+        this.writeLease = writeLease;
     }
 
     @Override
@@ -105,19 +106,23 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> deleteIndex(String name) {
-        return run(() -> awaitDeleted(name, new Command.DeleteIndex(name)));
+        return run(() -> {
+            long deadlineNanos = System.nanoTime() + DELETE_LIMIT.toNanos();
+            long version = metadata.submit(new Command.DeleteIndex(name)).get();
+            ClusterState state = metadata.state().version() >= version
+                    ? metadata.state()
+                    : metadata.syncPatiently().get();
+            awaitDeleted(name, state, deadlineNanos);
+        });
     }
 
     /** The metadata's leader finishes a deletion, so that it needs neither this call nor this node. */
-    private void awaitDeleted(String name, Command command) throws InterruptedException, ExecutionException {
-        long start = System.nanoTime();
-        long version = metadata.submit(command).get();
-        ClusterState state = metadata.state().version() >= version
-                ? metadata.state()
-                : metadata.syncPatiently().get();
+    private void awaitDeleted(String name, ClusterState begun, long deadlineNanos)
+            throws InterruptedException, ExecutionException {
+        ClusterState state = begun;
         Optional<UUID> awaited = beingDeleted(state, name);
         while (awaited.isPresent() && beingDeleted(state, name).equals(awaited)) {
-            if (System.nanoTime() - start > DELETE_LIMIT.toNanos()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
                 throw ErrorCode.UNAVAILABLE.error(state.describeDeletion(name));
             }
             Thread.sleep(LOOK_EVERY);
@@ -139,6 +144,11 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     @Override
     public CompletableFuture<Void> deleteUser(String name, Optional<Author> by) {
         return run(() -> change(new Command.DeleteUser(name, by)));
+    }
+
+    @Override
+    public CompletableFuture<Void> resumeUser(String name, Optional<Author> by) {
+        return run(() -> change(new Command.ResumeUser(name, by)));
     }
 
     @Override
@@ -205,41 +215,74 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     public CompletableFuture<Void> acceptDataLoss(String name) {
         return override(() -> {
             ClusterState state = metadata.syncPatiently().get();
-            Optional<UUID> deleted = beingDeleted(state, name);
-            if (deleted.isPresent()) {
-                LOG.warn("An operator lets the deletion of index [{}] finish without its groups being fenced", name);
-                awaitDeleted(name, new Command.ForceDeletion(deleted.get()));
+            if (beingDeleted(state, name).isPresent()) {
+                awaitDeleted(
+                        name,
+                        state,
+                        System.nanoTime() + writeLease.plus(DELETE_LIMIT).toNanos());
                 return;
             }
-            Survey survey = awaitDecided(
-                    () -> {
-                        ClusterState now = metadata.syncPatiently().get();
-                        return new Survey(now, true, askPromptly(now.nodes().keySet()));
-                    },
-                    now -> now.requireIndex(name).groups());
-            long surveyedNanos = BootClock.nanoTime();
-            IndexInfo index = survey.state().requireIndex(name);
-            RandomGenerator random = new SecureRandom();
-            List<GroupChange> changes = index.groups().stream()
-                    .filter(group -> survey.leader(group).isEmpty())
-                    .map(group -> new GroupChange(group, whatIsLeft(survey, index, group, random)))
-                    .toList();
-            List<String> absent = changes.stream()
-                    .flatMap(change -> change.from().hosts().stream())
-                    .filter(node -> !survey.reports().containsKey(node))
-                    .distinct()
-                    .toList();
-            Command.AcceptLoss loss = new Command.AcceptLoss(name, changes, absent);
-            leaveNotices(loss, survey);
-            long version = submitPromptly(loss, surveyedNanos);
-            metadata.spread(version).get();
-            for (GroupChange change : changes) {
-                if (change.to().started()) {
-                    force(change.to(), version, survey);
-                }
+            Loss planned = decide(name);
+            Optional<Freezing> freezing =
+                    Freezing.neededFor(planned.entry(), planned.survey().state(), metadata);
+            LOG.warn(
+                    "An operator accepts a loss of writes to index [{}]: {}",
+                    name,
+                    planned.entry().changes());
+            if (freezing.isEmpty()) {
+                carryOut(planned, planned.entry());
+                return;
             }
-            awaitOpen(name);
+            try (Freezing frozen = freezing.get()) {
+                frozen.awaitLeases(submitPromptly(frozen.entry(), planned), writeLease);
+                lookAgainOnConflict(BootClock.nanoTime(), () -> {
+                    Loss loss = decide(name);
+                    carryOut(loss, frozen.cover(loss.entry(), loss.survey().state()));
+                });
+            }
         });
+    }
+
+    /** What an override would do to an index, by a survey that ended at this time. */
+    private record Loss(Command.AcceptLoss entry, Survey survey, long surveyedNanos) {
+        boolean isFresh() {
+            return BootClock.nanoTime() - surveyedNanos <= RaftReplica.Sighting.GOOD_FOR.toNanos();
+        }
+    }
+
+    private Loss decide(String name) throws InterruptedException, ExecutionException {
+        Survey survey = awaitDecided(
+                () -> {
+                    ClusterState now = metadata.syncPatiently().get();
+                    return new Survey(now, true, askPromptly(now.nodes().keySet()));
+                },
+                now -> now.requireIndex(name).groups());
+        long surveyedNanos = BootClock.nanoTime();
+        IndexInfo index = survey.state().requireIndex(name);
+        RandomGenerator random = new SecureRandom();
+        List<GroupChange> changes = index.groups().stream()
+                .filter(group -> survey.leader(group).isEmpty())
+                .map(group -> new GroupChange(group, whatIsLeft(survey, index, group, random)))
+                .toList();
+        List<String> absent = changes.stream()
+                .flatMap(change -> change.from().hosts().stream())
+                .filter(node -> !survey.reports().containsKey(node))
+                .distinct()
+                .toList();
+        // A leader that has lost its majority during the survey is sent nothing, for its log would keep it.
+        metadata.syncPatiently().get();
+        return new Loss(new Command.AcceptLoss(name, changes, absent), survey, surveyedNanos);
+    }
+
+    private void carryOut(Loss loss, Command.AcceptLoss entry) throws InterruptedException, ExecutionException {
+        long version = submitPromptly(entry, loss);
+        metadata.spread(version).get();
+        for (GroupChange change : entry.changes()) {
+            if (change.to().started()) {
+                force(change.to(), version, loss.survey());
+            }
+        }
+        awaitOpen(entry.index());
     }
 
     private static GroupInfo whatIsLeft(Survey survey, IndexInfo index, GroupInfo group, RandomGenerator random) {
@@ -277,46 +320,16 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         return Vigil.await(() -> replicas.ask(nodes), BootClock::nanoTime);
     }
 
-    /**
-     * For an absent node that wakes while the metadata has no leader. It is sent one too, in case it has just woken. A notice holds up
-     * its groups until there is a leader, so none is left if that has gone during the survey.
-     */
-    private void leaveNotices(Command.AcceptLoss loss, Survey survey) throws InterruptedException, ExecutionException {
-        List<LossNotices.Notice> notices = loss.absent().stream()
-                .map(node -> new LossNotices.Notice(
-                        node,
-                        survey.state().version(),
-                        loss.changes().stream()
-                                .map(GroupChange::from)
-                                .filter(group -> group.isOn(node))
-                                .map(GroupInfo::id)
-                                .toList()))
-                .toList();
-        if (!notices.isEmpty()) {
-            metadata.syncPatiently().get();
-            replicas.leave(notices, survey.reports().keySet()).get();
-            replicas.leave(notices, loss.absent());
-        }
-    }
-
-    /**
-     * An entry in the log of a leader that has lost its majority is applied however late, and before the return of a node can be
-     * recorded. So a quorum must confirm the leader after the survey, and the entry is sent only while the survey is fresh.
-     */
-    private long submitPromptly(Command.AcceptLoss loss, long surveyedNanos)
-            throws InterruptedException, ExecutionException {
-        BooleanSupplier isFresh = () -> BootClock.nanoTime() - surveyedNanos <= RaftReplica.Sighting.GOOD_FOR.toNanos();
-        metadata.syncPatiently().get();
-        if (!isFresh.getAsBoolean()) {
+    /** Sends an entry only while the survey that it rests on is fresh. */
+    private long submitPromptly(Command entry, Loss loss) throws InterruptedException, ExecutionException {
+        if (!loss.isFresh()) {
             throw ErrorCode.VERSION_CONFLICT.error("it took too long to reach the metadata's leader: look again");
         }
-        LOG.warn("An operator accepts a loss of writes to index [{}]: {}", loss.index(), loss.changes());
-        return metadata.submitWhile(isFresh, loss)
+        return metadata.submitWhile(loss::isFresh, entry)
                 .get()
                 .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(
-                        "no leader of the metadata answered, but the override may still take effect. Keep nodes ",
-                        loss.absent(),
-                        " stopped until the metadata has a leader again, or the writes that they take may be lost"));
+                        "no leader of the metadata answered, but this step of the override may still take effect. ",
+                        "See the cluster's health once it has a leader, and try again if the index is still red"));
     }
 
     /** A survivor that went on under the old epoch would answer old cuts with new writes, so each must have {@code version}. */
@@ -342,20 +355,23 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
      */
     private CompletableFuture<Void> override(Action action) {
         long start = BootClock.nanoTime();
-        return run(() -> {
-            while (true) {
-                try {
-                    action.run();
-                    return;
-                } catch (ExecutionException | CutlineException e) {
-                    if (CutlineException.of(e).code() != ErrorCode.VERSION_CONFLICT
-                            || BootClock.nanoTime() - start > DECISION_LIMIT.toNanos()) {
-                        throw e;
-                    }
+        return run(() -> lookAgainOnConflict(start, action));
+    }
+
+    private static void lookAgainOnConflict(long startNanos, Action action)
+            throws InterruptedException, ExecutionException {
+        while (true) {
+            try {
+                action.run();
+                return;
+            } catch (ExecutionException | CutlineException e) {
+                if (CutlineException.of(e).code() != ErrorCode.VERSION_CONFLICT
+                        || BootClock.nanoTime() - startNanos > DECISION_LIMIT.toNanos()) {
+                    throw e;
                 }
-                Thread.sleep(SURVEY_EVERY);
             }
-        });
+            Thread.sleep(SURVEY_EVERY);
+        }
     }
 
     @Override

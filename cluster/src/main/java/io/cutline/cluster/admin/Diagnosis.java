@@ -75,6 +75,9 @@ final class Diagnosis {
         if (!group.started() || survey.leader(group).isEmpty()) {
             fatal.add(what + ": no leader");
         }
+        if (state.fences().isFrozen(group.id())) {
+            fatal.add(what + ": frozen while accept-data-loss waits for leases to lapse");
+        }
         if (group.readers().size() < wanted) {
             lesser.add("%s: %d of %d replicas".formatted(what, group.readers().size(), wanted));
         }

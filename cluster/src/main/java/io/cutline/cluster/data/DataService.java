@@ -5,6 +5,7 @@ import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
@@ -32,7 +33,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.apache.lucene.index.CorruptIndexException;
 
 /** The replicas of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
@@ -43,7 +43,6 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     private final String self;
     private final Catalog catalog;
-    private final Function<UUID, CompletableFuture<Void>> noLossNotice;
     private final RaftHost raftHost;
     private final ShardStore store;
     private final WriteAdmission admission;
@@ -67,11 +66,9 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     private volatile long spareDiskBytes;
 
-    /** @param noLossNotice fails while an operator may have given up this node's replica of a group, unknown to the catalog */
     public DataService(
             Transport transport,
             Catalog catalog,
-            Function<UUID, CompletableFuture<Void>> noLossNotice,
             RaftHost raftHost,
             ShardStore store,
             WriteAdmission admission,
@@ -80,7 +77,6 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             InstantSource wallClock) {
         this.self = transport.self();
         this.catalog = catalog;
-        this.noLossNotice = noLossNotice;
         this.raftHost = raftHost;
         this.store = store;
         this.admission = admission;
@@ -236,23 +232,34 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     }
 
     /**
-     * An only voter has no quorum to say that its node was replaced, and no quorum knows that all of it was given up. Both are asked
-     * last, as the node may hang at any step before.
+     * No quorum knows that all of it was given up, so every answer needs the write lease. The check that counts comes last, as the
+     * node may hang at any step before. The first only keeps writes that could not be acknowledged out of the log.
      */
     private CompletableFuture<GroupCalls.Reply> answer(GroupReplica replica, GroupCalls.Request request) {
-        boolean hasPeers = replica.raft().status().members().size() > 1;
+        Optional<String> fence = catalog.holdsWriteLease()
+                ? fence(replica, request.group(), catalog.state())
+                : Optional.of(Catalog.describeLapse(self));
+        if (fence.isPresent()) {
+            return CompletableFuture.completedFuture(new GroupCalls.Reply.Fenced(fence.get()));
+        }
         return replica.answer(
                 request,
-                reply -> (hasPeers ? CompletableFuture.<Void>completedFuture(null) : catalog.stillNamed())
-                        .thenCompose(_ -> noLossNotice.apply(request.group()))
-                        .thenApply(_ -> {
-                            // The replica closes a moment after the catalog has the news.
-                            if (replica.wasGivenUpIn(catalog.state(), self)) {
-                                throw ErrorCode.UNAVAILABLE.error(
-                                        "an operator has given up its replica on node ", self);
-                            }
-                            return reply;
-                        }));
+                reply -> catalog.writeLeased().thenApply(state -> {
+                    fence(replica, request.group(), state).ifPresent(reason -> {
+                        throw ErrorCode.UNAVAILABLE.error(reason);
+                    });
+                    return reply;
+                }));
+    }
+
+    /** Why this state lets the replica serve nothing. One that is given up closes only a moment after the news. */
+    private Optional<String> fence(GroupReplica replica, UUID group, ClusterState state) {
+        if (replica.wasGivenUpIn(state, self)) {
+            return Optional.of("an operator has given up its replica on node " + self);
+        }
+        return state.fences().isFrozen(group)
+                ? Optional.of("an operator is giving up some of its replicas")
+                : Optional.empty();
     }
 
     /** Close the replicas first. */

@@ -74,6 +74,10 @@ final class GroupCalls {
         /** This attempt had no effect, for a reason that the client should hear. */
         @Tag(3)
         record Refused(ErrorCode code, String reason) implements Reply {}
+
+        /** This attempt had no effect, as the replica may serve nothing until the metadata says so. */
+        @Tag(40)
+        record Fenced(String reason) implements Reply {}
     }
 
     sealed interface Result {

@@ -97,13 +97,13 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
                 && !now.rescue().survivors().contains(self);
     }
 
-    /** Whether its index has gone on without this replica, in the same group or in an empty one. */
+    /** Whether its index has gone on without this replica, in the same group or in an empty one, or is gone. */
     boolean wasGivenUpIn(ClusterState state, String self) {
         return state.index(index.name())
                 .filter(now -> now.uuid().equals(index.uuid()))
                 .map(now -> now.groupOf(machine.group().firstShard()))
-                .filter(now -> !now.id().equals(machine.group().id()) || wasLeftBehindBy(now, self))
-                .isPresent();
+                .filter(now -> now.id().equals(machine.group().id()) && !wasLeftBehindBy(now, self))
+                .isEmpty();
     }
 
     boolean isReadable() {

@@ -127,6 +127,12 @@ final class LeaderCall {
                 context.leaders().doubt(group.id(), leader);
                 retry("it has no leader");
             }
+            case Reply.Fenced(String reason) -> {
+                context.leaders().doubt(group.id(), leader);
+                // Each attempt sends the whole operation, and a fence may stand for long.
+                retryPause = WATCH_EVERY;
+                retry(reason);
+            }
             case Reply.Forgotten(long appliedIndex)
             when unansweredAfter.isEmpty() -> send(new Leader(leader.node(), leader.term(), appliedIndex));
             case Reply.Forgotten _ ->

@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
  * forgotten/UUID-N/  a replica that the metadata may have forgotten, until an operator deletes it
  * left/UUID          an empty file for a group that was moved from here, or replaced
- * given-up           the nodes whose replicas an operator may have given up, for when they ask
  * spill/             the temporary files of queries
  * queries            recent queries, to warm up on at the next start
  * trash/             what is being deleted
@@ -116,7 +115,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** A node deletes and replaces what it finds under these names, and here no node has put it there. */
     private void requireNothingInTheWay() throws IOException {
-        for (String name : List.of("spill", "queries", "given-up", "trash")) {
+        for (String name : List.of("spill", "queries", "trash")) {
             Path path = root.resolve(name);
             if (Files.isDirectory(path) ? !children(path).isEmpty() : Files.exists(path)) {
                 throw refusal("is no node's, and has a " + name
@@ -187,10 +186,6 @@ public final class DataFolder implements AutoCloseable {
 
     private IOException refusal(String why) {
         return new IOException("the data folder " + root + " " + why);
-    }
-
-    public Path lossNotices() {
-        return root.resolve("given-up");
     }
 
     /** Empty until the node has heard of a cluster. */

@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
+import io.cutline.cluster.state.Fences;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -37,18 +38,27 @@ public sealed interface Command {
                     group,
                     state.users(),
                     state.deletions(),
-                    state.deleted());
+                    state.deleted(),
+                    state.fencing());
         }
     }
 
-    /** Adds nodes, or updates their addresses and whether they are up. */
+    /**
+     * Adds nodes, or updates their addresses and whether they are up.
+     *
+     * @param withLeases false in stored entries of format 4
+     */
     @Tag(1)
-    record SeeNodes(List<NodeInfo> seen) implements Command {
+    record SeeNodes(List<NodeInfo> seen, @Added(tag = 3) boolean withLeases) implements Command {
+        public SeeNodes(List<NodeInfo> seen) {
+            this(seen, true);
+        }
+
         @Override
         public ClusterState applyTo(ClusterState state) {
             Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
             seen.forEach(node -> nodes.merge(node.name(), node, (old, _) -> node.withDraining(old.draining())));
-            return state.withNodes(nodes);
+            return withLeases ? state.withNodesAndLeases(nodes) : state.withNodes(nodes);
         }
     }
 
@@ -131,12 +141,24 @@ public sealed interface Command {
      * Changes groups in a way that may lose writes, all or none, and starts the index's next epoch.
      *
      * @param absent the nodes whose replicas are given up because they are down
+     * @param freeze the one whose leases were waited out, if any replica is given up. While it stands the groups have acknowledged
+     *     nothing, so this entry is harmless however late it is applied
      */
     @Tag(8)
     record AcceptLoss(
             String index,
             List<GroupChange> changes,
-            @Added(tag = 0) List<String> absent) implements Command {
+            @Added(tag = 0) List<String> absent,
+            @Added(tag = 3) Optional<UUID> freeze)
+            implements Command {
+        public AcceptLoss(String index, List<GroupChange> changes, List<String> absent) {
+            this(index, changes, absent, Optional.empty());
+        }
+
+        public AcceptLoss under(Fences.Freeze standing) {
+            return new AcceptLoss(index, changes, absent, Optional.of(standing.id()));
+        }
+
         @Override
         public ClusterState applyTo(ClusterState state) {
             IndexInfo old = state.requireIndex(index);
@@ -147,9 +169,15 @@ public sealed interface Command {
             if (absent.stream().anyMatch(state::isUp)) {
                 throw ErrorCode.VERSION_CONFLICT.error("one of nodes ", absent, " has returned meanwhile: look again");
             }
+            if (freeze.filter(id -> !state.fences().hasFreeze(id)).isPresent()) {
+                throw ErrorCode.VERSION_CONFLICT.error(
+                        "index [", index, "] may have taken writes meanwhile: look again");
+            }
             // A loss of metadata may have forgotten epochs, which nodes still have cuts and views of.
             int epoch = Math.max(old.epoch() + 1, Era.of(state.version()).number());
-            return state.withIndex(old.inEpoch(epoch)).withChanges(changes);
+            return state.withIndex(old.inEpoch(epoch))
+                    .withChanges(changes)
+                    .withFences(state.fences().thawed(each -> each.index().equals(index)));
         }
     }
 
@@ -170,7 +198,12 @@ public sealed interface Command {
             if (old == null && (verifier.isEmpty() || rights.isEmpty())) {
                 throw ErrorCode.BAD_REQUEST.error("user [", name, "] is new, and so needs a password and rights");
             }
-            users.put(name, new User(verifier.orElseGet(() -> old.verifier()), rights.orElseGet(() -> old.rights())));
+            users.put(
+                    name,
+                    new User(
+                            verifier.orElseGet(() -> old.verifier()),
+                            rights.orElseGet(() -> old.rights()),
+                            old != null && old.suspended()));
             return state.withUsers(users);
         }
     }
@@ -188,9 +221,9 @@ public sealed interface Command {
         }
     }
 
-    /** Lets the deletion of the index with this uuid finish although its groups are not fenced. */
+    /** Never sent. Stored logs of format 4 may have it, and every voter must come to the same state from them. */
     @Tag(11)
-    record ForceDeletion(UUID index) implements Command {
+    record MarkForced(UUID index) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
             return nameOfDeleted(state, index)
@@ -227,6 +260,47 @@ public sealed interface Command {
                 IndexRules.checkRoomForAllReplicas(next);
             }
             return next;
+        }
+    }
+
+    /** The leader has waited out the last leases of these processes, so no later leader needs to. */
+    @Tag(40)
+    record EndLeases(List<Fences.Lapsing> lapsed) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return state.withFences(state.fences().without(lapsed));
+        }
+    }
+
+    /** The first entry of a loss that gives up replicas. It loses nothing, and is refused whenever that loss would be. */
+    @Tag(41)
+    record Freeze(Fences.Freeze freeze, AcceptLoss planned) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            planned.applyTo(state);
+            return state.withFences(state.fences().with(freeze));
+        }
+    }
+
+    /** Calls off the loss for which a freeze was made. */
+    @Tag(42)
+    record Thaw(UUID freeze) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return state.withFences(state.fences().thawed(each -> each.id().equals(freeze)));
+        }
+    }
+
+    @Tag(43)
+    record ResumeUser(String name, Optional<Author> by) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            by.ifPresent(author -> author.in(state).require(Right.ADMIN, Rights.EVERY_INDEX));
+            Map<String, User> users = new TreeMap<>(state.users());
+            if (users.computeIfPresent(name, (_, user) -> user.withSuspended(false)) == null) {
+                throw ErrorCode.BAD_REQUEST.error("no such user [", name, "]");
+            }
+            return state.withUsers(users);
         }
     }
 

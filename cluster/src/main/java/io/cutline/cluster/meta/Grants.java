@@ -2,9 +2,13 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
+import io.cutline.cluster.state.Fences;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.Holder;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -12,25 +16,37 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The {@link Lease}s that the metadata's leader has granted, and so when a deletion may finish. It starts afresh in each
- * term, and assumes that every node was granted one just before. Not thread-safe.
+ * The {@link Lease}s that the metadata's leader has granted, and so when an act that waits for them may finish. It starts afresh in
+ * each term, and assumes that each of the state's holders was granted one just before. Not thread-safe.
  */
 final class Grants {
-    private static final long LAPSED_NANOS = Lease.surelyLapsed(Lease.LENGTH).toNanos();
+    /** What an override has, once the leases have lapsed, to look again and to log its loss. */
+    private static final Duration TIME_TO_ACCEPT = Duration.ofSeconds(30);
 
-    /** @param closed the deleted indices that the node has heard of, and of which it has no replica open */
-    private record Asked(long atNanos, Set<UUID> closed) {}
+    /** How long each of a node's two leases lasts, from when it asked. */
+    record Grant(Duration queries, Duration writes) {
+        static final Grant NONE = new Grant(Duration.ZERO, Duration.ZERO);
+    }
 
+    /** @param closed the deleted indices that the process has heard of, and of which it has no replica open */
+    private record Heard(long version, Set<UUID> closed) {
+        static final Heard NOTHING = new Heard(0, Set.of());
+    }
+
+    private final Duration writeLease;
     private final long termBeganNanos;
-    private final Map<String, Asked> lastAsked = new HashMap<>();
-    /** When each deletion was first seen here. Any lease asked for later came with news of it. */
+    private final Map<Holder, Heard> heard = new HashMap<>();
+    private final Map<Holder, Long> grantedNanos = new HashMap<>();
+    /** When each deletion and each freeze was first seen here. Any lease asked for later came with news of it. */
     private final Map<UUID, Long> seenNanos = new HashMap<>();
 
     private OptionalLong confirmedNanos = OptionalLong.empty();
 
-    Grants(long nowNanos) {
+    Grants(Duration writeLease, long nowNanos) {
+        this.writeLease = writeLease;
         termBeganNanos = nowNanos;
     }
 
@@ -39,57 +55,106 @@ final class Grants {
         confirmedNanos = OptionalLong.of(askedNanos);
     }
 
-    void asked(String node, Set<UUID> closed, long nowNanos) {
-        lastAsked.put(node, new Asked(nowNanos, closed));
+    void asked(Holder holder, long version, Set<UUID> closed) {
+        heard.put(holder, new Heard(version, closed));
     }
 
     /**
-     * The lease for a request that came at {@code askedNanos}. It ends within {@link Lease#LENGTH} of the last confirmation, and
-     * so of the start of any later term. A node that is not listed gets none, since a later leader would not wait for it.
+     * The leases for a request that came at {@code askedNanos}. Each ends within its length of the last confirmation, and so of the
+     * start of any later term. A process that is not listed as up gets none, since a later leader might not wait for it.
      */
-    Duration grant(String node, long askedNanos, ClusterState state) {
-        if (confirmedNanos.isEmpty() || !state.nodes().containsKey(node)) {
-            return Duration.ZERO;
+    Grant grant(Holder holder, long askedNanos, ClusterState state) {
+        if (confirmedNanos.isEmpty() || !state.listsAsUp(holder)) {
+            return Grant.NONE;
         }
-        return Lease.LENGTH.minusNanos(Math.clamp(askedNanos - confirmedNanos.getAsLong(), 0, Lease.LENGTH.toNanos()));
+        grantedNanos.merge(holder, askedNanos, (last, _) -> last - askedNanos > 0 ? last : askedNanos);
+        long unconfirmedNanos = askedNanos - confirmedNanos.getAsLong();
+        return new Grant(shortened(Lease.LENGTH, unconfirmedNanos), shortened(writeLease, unconfirmedNanos));
     }
 
-    /** A deletion whose groups are all fenced, and from whose index no node can answer any more. */
-    Optional<Deletion> finished(ClusterState state, long nowNanos) {
-        Set<UUID> pending =
-                state.deletions().values().stream().map(Deletion::index).collect(Collectors.toSet());
+    private static Duration shortened(Duration length, long byNanos) {
+        return length.minusNanos(Math.clamp(byNanos, 0, length.toNanos()));
+    }
+
+    /** An entry that has been waiting for leases to lapse, or for their holders to hear, and need wait no longer. */
+    Optional<Command> due(ClusterState state, long nowNanos) {
+        Set<UUID> pending = Stream.concat(
+                        state.deletions().values().stream().map(Deletion::index),
+                        state.fences().freezes().stream().map(Fences.Freeze::id))
+                .collect(Collectors.toSet());
         seenNanos.keySet().retainAll(pending);
-        pending.forEach(index -> seenNanos.putIfAbsent(index, nowNanos));
+        pending.forEach(id -> seenNanos.putIfAbsent(id, nowNanos));
+        return finishedDeletion(state, nowNanos)
+                .or(() -> abandonedFreeze(state, nowNanos))
+                .or(() -> lapsedLeases(state, nowNanos));
+    }
+
+    private Optional<Command> finishedDeletion(ClusterState state, long nowNanos) {
         return state.deletions().values().stream()
-                .filter(deletion -> isFenced(deletion, state) && noneCanAnswer(deletion, state, nowNanos))
-                .findFirst();
+                .filter(deletion -> noneCanAnswer(deletion, state.holders(), Lease.LENGTH, nowNanos)
+                        && deletion.groups().stream().allMatch(group -> isFenced(group, deletion, state, nowNanos)))
+                .findFirst()
+                .map(deletion -> new Command.FinishDeletion(deletion.index()));
     }
 
-    /** A node that was forgotten is, on the operator's word, stopped for good. */
-    private boolean isFenced(Deletion deletion, ClusterState state) {
-        return deletion.unfenced(
-                        node -> hasClosed(node, deletion) || !state.nodes().containsKey(node), state::isSupplanting)
-                .isEmpty();
+    /** The two ways do not mix: a follower needs no lease, so one whose lease has lapsed still counts in a quorum. */
+    private boolean isFenced(GroupInfo group, Deletion deletion, ClusterState state, long nowNanos) {
+        Predicate<String> hasClosed = node -> state.nodes().containsKey(node)
+                && hasClosed(Holder.of(state.nodes().get(node)), deletion);
+        return !state.mayHaveUnawareQuorum(group, hasClosed)
+                || noneCanAnswer(deletion, named(group.voterHosts(), state), writeLease, nowNanos);
     }
 
-    private boolean noneCanAnswer(Deletion deletion, ClusterState state, long nowNanos) {
-        return nowNanos - seenNanos.get(deletion.index()) > LAPSED_NANOS
-                || everyHolder(node -> hasClosed(node, deletion), state, nowNanos);
+    private boolean noneCanAnswer(Deletion deletion, Stream<Holder> holders, Duration lease, long nowNanos) {
+        return hasPassed(Lease.surelyLapsed(lease), seenNanos.get(deletion.index()), nowNanos)
+                || holders.allMatch(holder -> hasClosed(holder, deletion) || hasLapsed(holder, lease, nowNanos));
     }
 
-    /** Whether this is true of every node that may hold a lease. A node cannot speak for its predecessor. */
-    boolean everyHolder(Predicate<String> test, ClusterState state, long nowNanos) {
-        Set<String> holders = new HashSet<>(state.nodes().keySet());
-        holders.addAll(lastAsked.keySet());
-        return holders.stream()
-                .allMatch(node -> (test.test(node) && !state.isSupplanting(node)) || hasLapsed(node, nowNanos));
+    /** The node that ran the override may have died. */
+    private Optional<Command> abandonedFreeze(ClusterState state, long nowNanos) {
+        Duration limit = Lease.surelyLapsed(writeLease).plus(TIME_TO_ACCEPT);
+        return state.fences().freezes().stream()
+                .filter(freeze -> hasPassed(limit, seenNanos.get(freeze.id()), nowNanos))
+                .findFirst()
+                .map(freeze -> new Command.Thaw(freeze.id()));
     }
 
-    private boolean hasClosed(String node, Deletion deletion) {
-        return lastAsked.containsKey(node) && lastAsked.get(node).closed().contains(deletion.index());
+    private Optional<Command> lapsedLeases(ClusterState state, long nowNanos) {
+        List<Fences.Lapsing> lapsed = state.fences().lapsing().stream()
+                .filter(each -> hasLapsed(each.holder(), writeLease, nowNanos))
+                .toList();
+        return lapsed.isEmpty() ? Optional.empty() : Optional.of(new Command.EndLeases(lapsed));
     }
 
-    private boolean hasLapsed(String node, long nowNanos) {
-        return nowNanos - (lastAsked.containsKey(node) ? lastAsked.get(node).atNanos() : termBeganNanos) > LAPSED_NANOS;
+    /** Whether no process can begin a query by a state older than this. */
+    boolean queriesGoBy(long version, ClusterState state, long nowNanos) {
+        return state.version() >= version && haveHeard(state.holders(), version, Lease.LENGTH, nowNanos);
+    }
+
+    /** Whether none can serve a document or admit a user by one. */
+    boolean writesGoBy(MetadataCalls.News news, ClusterState state, long nowNanos) {
+        Stream<Holder> holders = news.nodes().map(nodes -> named(nodes, state)).orElseGet(state::holders);
+        return state.version() >= news.version() && haveHeard(holders, news.version(), writeLease, nowNanos);
+    }
+
+    private boolean haveHeard(Stream<Holder> holders, long version, Duration lease, long nowNanos) {
+        return holders.allMatch(holder ->
+                heard.getOrDefault(holder, Heard.NOTHING).version() >= version || hasLapsed(holder, lease, nowNanos));
+    }
+
+    private static Stream<Holder> named(Collection<String> nodes, ClusterState state) {
+        return nodes.stream().flatMap(state::holdersNamed);
+    }
+
+    private boolean hasClosed(Holder holder, Deletion deletion) {
+        return heard.getOrDefault(holder, Heard.NOTHING).closed().contains(deletion.index());
+    }
+
+    private boolean hasLapsed(Holder holder, Duration lease, long nowNanos) {
+        return hasPassed(Lease.surelyLapsed(lease), grantedNanos.getOrDefault(holder, termBeganNanos), nowNanos);
+    }
+
+    private static boolean hasPassed(Duration time, long sinceNanos, long nowNanos) {
+        return nowNanos - sinceNanos > time.toNanos();
     }
 }

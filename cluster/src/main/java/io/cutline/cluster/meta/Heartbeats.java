@@ -113,7 +113,7 @@ final class Heartbeats {
                 .allMatch(node -> has(node, version));
     }
 
-    boolean has(String node, long version) {
+    private boolean has(String node, long version) {
         return beats.containsKey(node) && beats.get(node).version() >= version;
     }
 

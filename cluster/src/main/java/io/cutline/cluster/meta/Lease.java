@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A node's lease on its view of the metadata. While it lasts, no deletion and no new field that the node has not heard of is acknowledged.
+ * A node's lease on its view of the metadata. While it lasts, no act that waits for it is acknowledged unless the node has heard of it.
  * It is timed by the node's monotonic clock from when it was asked for, so a pause or a slow reply only shortens it.
  * Thread-safe.
  */
@@ -22,10 +22,13 @@ final class Lease {
     private static final CompletableFuture<Void> HELD = CompletableFuture.completedFuture(null);
 
     private final Scheduler scheduler;
+    private final String refusal;
     private volatile long untilNanos;
     private final Set<CompletableFuture<Void>> waiters = new LinkedHashSet<>();
 
-    Lease(Scheduler scheduler) {
+    /** @param refusal what a client is told when it has lapsed */
+    Lease(Scheduler scheduler, String refusal) {
+        this.refusal = refusal;
         this.scheduler = scheduler;
         untilNanos = scheduler.nanoTime();
     }
@@ -80,10 +83,7 @@ final class Lease {
         waiters.remove(waiter);
     }
 
-    private static void giveUp(CompletableFuture<Void> waiter) {
-        waiter.completeExceptionally(ErrorCode.UNAVAILABLE.error(
-                "this node has not heard from the metadata's leader for over ",
-                LENGTH.toSeconds(),
-                " s, so it cannot tell which indices still exist"));
+    private void giveUp(CompletableFuture<Void> waiter) {
+        waiter.completeExceptionally(ErrorCode.UNAVAILABLE.error(refusal));
     }
 }

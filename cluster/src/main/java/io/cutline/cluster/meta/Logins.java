@@ -1,9 +1,9 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.User;
-import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -19,16 +19,16 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * This node's view of the users, kept so that no node goes by one from before an acknowledged change. Thread-safe.
  *
- * <p>The {@link Lease} would do, but writes must go on without the metadata wherever a group has its majority. So a node that has
- * no lease asks a quorum of any group what they know. And a change is acknowledged only once every quorum of every group has a
- * node that knows of it, and the leases of the others have lapsed.
+ * <p>A node admits nobody without its write lease, so a change can always be acknowledged once those have lapsed. A quicker way
+ * spares most of that wait. A node that has no lease on queries asks a quorum of any group what they know. So it is enough that
+ * those shorter leases have lapsed, if every quorum of every group has a node that knows of the change.
  */
 public final class Logins {
     /** How long a quorum's word is good for, from when it was asked. */
@@ -48,8 +48,8 @@ public final class Logins {
 
     private final Transport transport;
     private final Scheduler scheduler;
-    private final Supplier<ClusterState> state;
-    private final BooleanSupplier leased;
+    private final Catalog catalog;
+    private final LongFunction<CompletableFuture<Void>> spreadToWriters;
     private final Lease word;
     private volatile Known told = new Known(0, Map.of());
 
@@ -59,13 +59,19 @@ public final class Logins {
     private boolean asking;
     private int firstGroup;
 
-    /** {@code leased} says whether the node has its lease on the {@code state}. */
-    public Logins(Transport transport, Scheduler scheduler, Supplier<ClusterState> state, BooleanSupplier leased) {
+    /** @param spreadToWriters completes once no node has a write lease on a state older than a version */
+    public Logins(
+            Transport transport,
+            Scheduler scheduler,
+            Catalog catalog,
+            LongFunction<CompletableFuture<Void>> spreadToWriters) {
         this.transport = transport;
         this.scheduler = scheduler;
-        this.state = state;
-        this.leased = leased;
-        word = new Lease(scheduler);
+        this.catalog = catalog;
+        this.spreadToWriters = spreadToWriters;
+        word = new Lease(
+                scheduler,
+                "this node reaches neither the metadata nor a majority of any group, so it cannot tell who may log in");
         transport.serve(ASK, (_, version) -> {
             Known known = known();
             return CompletableFuture.completedFuture(
@@ -79,17 +85,17 @@ public final class Logins {
     }
 
     private Known known() {
-        ClusterState own = state.get();
+        ClusterState own = catalog.state();
         Known heard = told;
         return heard.version() > own.version() ? heard : new Known(own.version(), own.users());
     }
 
     /**
      * Completes once {@link #users} has every change that {@link #awaitKnown} has let be acknowledged. That usually takes no
-     * message and no time. Fails with UNAVAILABLE on a node that reaches no majority of any group.
+     * message and no time. Fails with UNAVAILABLE on a node that has no write lease, or reaches no majority of any group.
      */
     public CompletableFuture<Void> current() {
-        if (leased.getAsBoolean()) {
+        if (catalog.holdsLease()) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> waiter = word.held();
@@ -99,10 +105,7 @@ public final class Logins {
                 askQuorums();
             });
         }
-        return waiter.exceptionally(_ -> {
-            throw ErrorCode.UNAVAILABLE.error(
-                    "this node reaches neither the metadata nor a majority of any group, so it cannot tell who may log in");
-        });
+        return CompletableFuture.allOf(waiter.thenCompose(_ -> catalog.writeLeased()));
     }
 
     private void askQuorums() {
@@ -140,7 +143,7 @@ public final class Logins {
     /** This node's own come first. It stays with those that answer, and otherwise goes round them all. */
     private List<GroupInfo> nextGroups() {
         Set<Set<String>> seen = new HashSet<>();
-        List<GroupInfo> groups = state.get()
+        List<GroupInfo> groups = catalog.state()
                 .groups()
                 .filter(group -> group.started() && seen.add(Set.copyOf(group.voterHosts())))
                 .sorted(Comparator.comparing(group -> !group.isOn(transport.self())))
@@ -150,8 +153,8 @@ public final class Logins {
     }
 
     /**
-     * Completes once no node can go by users older than this node's. If some node does not answer, that takes as long as a lease.
-     * Fails with UNAVAILABLE if those that do not answer are a majority of some group, since they may be serving it.
+     * Completes once no node can go by users older than this node's. If some node has just gone silent, that takes as long as a lease
+     * on queries. If those that have may be a majority of some group, it takes as long as a write lease.
      */
     public CompletableFuture<Void> awaitKnown() {
         Spread spread = new Spread();
@@ -164,7 +167,7 @@ public final class Logins {
         private final long version = known().version();
         private final long startNanos = scheduler.nanoTime();
         private final Set<String> heard = new HashSet<>();
-        private final CompletableFuture<Void> done = new CompletableFuture<>();
+        private final CompletableFuture<Void> done = spreadToWriters.apply(version);
 
         void askTheRest() {
             ask(unheard(), (node, known) -> {
@@ -176,31 +179,29 @@ public final class Logins {
         }
 
         private List<String> unheard() {
-            return state.get().nodes().keySet().stream()
+            return catalog.state().nodes().keySet().stream()
                     .filter(node -> !heard.contains(node))
                     .toList();
         }
 
         private void judge() {
-            List<String> unheard = unheard();
             Duration lastWord = Lease.surelyLapsed(WORD_LASTS);
-            ClusterState now = state.get();
-            if (unheard.isEmpty() && now.nodes().keySet().stream().noneMatch(now::isSupplanting)) {
-                done.complete(null);
-            } else if (scheduler.nanoTime() - startNanos
-                    < Lease.surelyLapsed(Lease.LENGTH).minus(lastWord).toNanos()) {
-                scheduler.schedule(RETRY_PAUSE, this::askTheRest);
-            } else if (now.groups()
-                    .allMatch(group -> group.unawareQuorum(node -> !unheard.contains(node), now::isSupplanting)
-                            .isEmpty())) {
+            boolean queriesWillHaveEnded = scheduler.nanoTime() - startNanos
+                    >= Lease.surelyLapsed(Lease.LENGTH).minus(lastWord).toNanos();
+            if (queriesWillHaveEnded && everyQuorumKnows()) {
                 scheduler.schedule(lastWord, () -> done.complete(null));
-            } else {
-                done.completeExceptionally(ErrorCode.UNAVAILABLE.error(
-                        "the change holds on every node but ",
-                        unheard,
-                        ", which may still serve some shards by the old users. It will hold there once they are back;"
-                                + " repeat the request to learn when"));
+            } else if (!done.isDone()) {
+                scheduler.schedule(RETRY_PAUSE, this::askTheRest);
             }
+        }
+
+        /** A node that has not heard of a deletion still goes by the word of that index's groups. */
+        private boolean everyQuorumKnows() {
+            ClusterState now = catalog.state();
+            return Stream.concat(
+                            now.groups(),
+                            now.deletions().values().stream().flatMap(deletion -> deletion.groups().stream()))
+                    .noneMatch(group -> now.mayHaveUnawareQuorum(group, heard::contains));
         }
     }
 

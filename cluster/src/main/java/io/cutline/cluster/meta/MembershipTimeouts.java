@@ -22,11 +22,6 @@ record MembershipTimeouts(int nodes) {
         return hold().multipliedBy(2).plusMillis(500);
     }
 
-    /** A node's polls begin closer together than this. It is less than {@link #down}, after which its name is free. */
-    Duration stall() {
-        return silent().plus(hold().multipliedBy(2));
-    }
-
     Duration down() {
         return silent().multipliedBy(2);
     }

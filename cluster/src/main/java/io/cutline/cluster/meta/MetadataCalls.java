@@ -5,6 +5,8 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
@@ -34,8 +36,14 @@ final class MetadataCalls {
             @Added(tag = 0, skippable = true) long unwritableMillis,
             @Added(tag = 1, skippable = true) boolean slowDisk) {}
 
-    /** @param leaseMillis how long the caller's {@link Lease} lasts, from when it sent the poll */
-    record Answer(StateUpdate stateUpdate, long leaseMillis) {}
+    /** Says how long each of the caller's {@link Lease}s lasts, from when it sent the poll. */
+    record Answer(
+            StateUpdate stateUpdate,
+            long leaseMillis,
+            @Added(tag = 3) long writeLeaseMillis) {}
+
+    /** A committed version, and the nodes that it concerns if not all. */
+    record News(long version, Optional<List<String>> nodes) {}
 
     /** That a node is alive, though its polls of this leader fail. It earns no lease. */
     record Word(String leader, NodeInfo node) {}
@@ -71,6 +79,10 @@ final class MetadataCalls {
     /** Says whether every node that may hold a lease has this version. It waits for that as long as {@link #SPREAD} may. */
     static final Rpc<Long, Boolean> SPREAD_TO_LEASED =
             Rpc.of("meta.leased", Rpc.Lane.CONTROL, Long.class, Boolean.class);
+
+    /** The same, for write leases. */
+    static final Rpc<News, Boolean> SPREAD_TO_WRITERS =
+            Rpc.of("meta.writers", Rpc.Lane.CONTROL, News.class, Boolean.class);
 
     static final Rpc<Word, Rpc.Empty> WORD = Rpc.of("meta.word", Rpc.Lane.CONTROL, Word.class, Rpc.Empty.class);
 

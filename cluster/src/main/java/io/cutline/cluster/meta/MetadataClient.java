@@ -56,7 +56,7 @@ public final class MetadataClient implements Catalog {
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
     private final Lease lease;
-    private final NameClaim claim;
+    private final Lease writeLease;
     private volatile VersionedState versionedState = new VersionedState(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> leader = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
@@ -73,7 +73,6 @@ public final class MetadataClient implements Catalog {
     private Optional<String> lastLeader = Optional.empty();
 
     private long toldNanos;
-    private long joinedNanos;
     private int nextCandidate;
     private int misses;
     private int silences;
@@ -102,8 +101,11 @@ public final class MetadataClient implements Catalog {
         this.transport = transport;
         this.scheduler = scheduler;
         this.voters = voters;
-        lease = new Lease(scheduler);
-        claim = new NameClaim(scheduler::nanoTime);
+        lease = new Lease(
+                scheduler,
+                "this node has not heard from the metadata's leader for over %d s, so it cannot tell which indices still exist"
+                        .formatted(Lease.LENGTH.toSeconds()));
+        writeLease = new Lease(scheduler, Catalog.describeLapse(self.name()));
     }
 
     /**
@@ -149,8 +151,13 @@ public final class MetadataClient implements Catalog {
     }
 
     @Override
-    public CompletableFuture<Void> stillNamed() {
-        return claim.upheld();
+    public CompletableFuture<ClusterState> writeLeased() {
+        return writeLease.held().thenApply(_ -> state());
+    }
+
+    @Override
+    public boolean holdsWriteLease() {
+        return writeLease.isHeld();
     }
 
     @Override
@@ -228,12 +235,21 @@ public final class MetadataClient implements Catalog {
      * that takes as long as a lease, and never longer, since any later one comes with the version.
      */
     public CompletableFuture<Void> spreadToLeased(long version) {
+        return outlast(Lease.LENGTH, MetadataCalls.SPREAD_TO_LEASED, version);
+    }
+
+    /** The same for write leases of this length: those of every process that may go by one of these names, or else of all. */
+    public CompletableFuture<Void> spreadToWriters(long version, Optional<List<String>> nodes, Duration length) {
+        return outlast(length, MetadataCalls.SPREAD_TO_WRITERS, new MetadataCalls.News(version, nodes));
+    }
+
+    private <Q> CompletableFuture<Void> outlast(Duration length, Rpc<Q, Boolean> haveAllHeard, Q news) {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        Scheduler.Timer timer = scheduler.schedule(Lease.surelyLapsed(Lease.LENGTH), () -> done.complete(null));
+        Scheduler.Timer timer = scheduler.schedule(Lease.surelyLapsed(length), () -> done.complete(null));
         done.whenComplete((_, _) -> timer.cancel());
         attempt(
                 node -> transport
-                        .call(node, MetadataCalls.SPREAD_TO_LEASED, version, MetadataCalls.SPREAD_LIMIT.plusSeconds(1))
+                        .call(node, haveAllHeard, news, MetadataCalls.SPREAD_LIMIT.plusSeconds(1))
                         .thenAccept(known -> {
                             if (!known) {
                                 throw ErrorCode.UNAVAILABLE.error("a node with a lease has yet to hear of the change");
@@ -272,7 +288,6 @@ public final class MetadataClient implements Catalog {
     }
 
     private void poll() {
-        claim.polling(MembershipTimeouts.of(state()));
         List<String> candidates = voters.get().map(GroupInfo::hosts).orElse(List.of());
         if (candidates.isEmpty()) {
             scheduler.schedule(RETRY_PAUSE, this::poll);
@@ -281,6 +296,9 @@ public final class MetadataClient implements Catalog {
         String node = leader.orElse(candidates.get(Math.floorMod(nextCandidate, candidates.size())));
         if (leader.isEmpty() && silent.equals(Optional.of(node))) {
             pollOnTheSide(node);
+            if (lease.isRunningOut()) {
+                askPatiently(node);
+            }
             nextCandidate = candidates.indexOf(node) + 1;
             scheduler.schedule(retryPause(candidates), this::poll);
             return;
@@ -315,7 +333,7 @@ public final class MetadataClient implements Catalog {
                     misses = failure == null ? 0 : misses + 1;
                     silences += hasTimedOut(askedNanos) ? 1 : 0;
                     if (misses >= SILENCES_OF_A_BROKEN_LINK && hasTimedOut(askedNanos)) {
-                        syncOnTheSide(node);
+                        askPatiently(node);
                     }
                     scheduler.schedule(
                             failure == null && nameRefusals == 0 ? Duration.ZERO : retryPause(candidates), this::poll);
@@ -350,19 +368,25 @@ public final class MetadataClient implements Catalog {
 
     /**
      * A node that hears no answer in time is still heard, and so listed as up. Groups that need every voter wait for its replicas,
-     * which it cannot open without the state. This brings no lease.
+     * which it cannot open without the state, and which serve nothing without a write lease.
      */
-    private void syncOnTheSide(String node) {
+    private void askPatiently(String node) {
         if (syncingWith.add(node)) {
             VersionedState base = versionedState;
-            transport
-                    .call(node, MetadataCalls.SYNC, base.stamp(), CHANGE_PATIENCE)
-                    .thenAcceptAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
-                    .whenCompleteAsync((_, _) -> syncingWith.remove(node), scheduler);
+            CompletableFuture<Void> heard = base.state().version() == 0
+                    ? transport
+                            .call(node, MetadataCalls.SYNC, base.stamp(), CHANGE_PATIENCE)
+                            .thenAcceptAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
+                    : ask(node, CHANGE_PATIENCE);
+            heard.whenCompleteAsync((_, _) -> syncingWith.remove(node), scheduler);
         }
     }
 
     private CompletableFuture<Void> ask(String node) {
+        return ask(node, MembershipTimeouts.of(state()).silent());
+    }
+
+    private CompletableFuture<Void> ask(String node, Duration timeout) {
         VersionedState base = versionedState;
         MembershipTimeouts pace = MembershipTimeouts.of(base.state());
         Collection<Deletion> deletions = base.state().deletions().values();
@@ -391,16 +415,12 @@ public final class MetadataClient implements Catalog {
                                 vouched,
                                 unwritableFor.get().toMillis(),
                                 hasSlowDisk.getAsBoolean()),
-                        pace.silent())
+                        timeout)
                 .thenAcceptAsync(
                         answer -> {
                             hear(base, answer.stateUpdate());
-                            Duration granted = Duration.ofMillis(answer.leaseMillis());
-                            lease.extend(askedNanos, granted);
-                            if (granted.isPositive()) {
-                                claim.granted(
-                                        askedNanos + granted.minus(Lease.LENGTH).toNanos());
-                            }
+                            lease.extend(askedNanos, Duration.ofMillis(answer.leaseMillis()));
+                            writeLease.extend(askedNanos, Duration.ofMillis(answer.writeLeaseMillis()));
                             // It may have been deposed without knowing, so the other voters get their turn.
                             if (joined.isDone() && answer.leaseMillis() < Lease.LENGTH.toMillis() / 2) {
                                 throw ErrorCode.UNAVAILABLE.error("no quorum has lately confirmed the node asked");
@@ -409,13 +429,9 @@ public final class MetadataClient implements Catalog {
                         scheduler);
     }
 
-    /** A predecessor is harmless once its lease has lapsed and its seats are taken. */
+    /** A predecessor counts in no group once its seats are taken. */
     private boolean mayBeSupplanting(ClusterState state) {
-        return !joined.isDone()
-                || (state.isSupplanting(self.name())
-                        && (scheduler.nanoTime() - joinedNanos
-                                        <= Lease.surelyLapsed(Lease.LENGTH).toNanos()
-                                || !isAdmitted.getAsBoolean()));
+        return !joined.isDone() || (state.isSupplanting(self.name()) && !isAdmitted.getAsBoolean());
     }
 
     /** A node that has no state yet cannot know how many others are asking too, so it backs off. */
@@ -437,7 +453,6 @@ public final class MetadataClient implements Catalog {
             case MetadataCalls.Patched(MetadataCalls.Stamp stamp, byte[] bytes) ->
                 adopt(stamp, Codec.of(StateDelta.class).decode(bytes).applyTo(base.state()));
             case MetadataCalls.NameTaken(String address) -> {
-                claim.takenBy(address);
                 if (nameRefusals > MAX_NAME_REFUSALS) {
                     refused.complete("another node named " + self.name() + " is running at " + address);
                 }
@@ -460,7 +475,6 @@ public final class MetadataClient implements Catalog {
                             .withSupplanting(false)
                             .withoutMostGroups()
                             .equals(self.withoutMostGroups())) {
-                joinedNanos = scheduler.nanoTime();
                 joined.complete(null);
             }
         }

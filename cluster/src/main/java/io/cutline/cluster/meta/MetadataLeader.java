@@ -3,8 +3,8 @@ package io.cutline.cluster.meta;
 import io.cutline.cluster.placement.PlacementPlanner;
 import io.cutline.cluster.placement.StalledIndices;
 import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
+import io.cutline.cluster.state.Holder;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -68,7 +68,12 @@ final class MetadataLeader {
     private int answersLeft = ANSWERS_PER_TICK;
 
     MetadataLeader(
-            MetadataReplica replica, long term, Scheduler scheduler, Duration rebuildAfter, RandomGenerator random) {
+            MetadataReplica replica,
+            long term,
+            Scheduler scheduler,
+            Duration rebuildAfter,
+            Duration writeLease,
+            RandomGenerator random) {
         this.replica = replica;
         this.term = term;
         this.scheduler = scheduler;
@@ -78,7 +83,7 @@ final class MetadataLeader {
         reviewedNanos = lastTickNanos;
         refilledNanos = lastTickNanos;
         heartbeats = new Heartbeats(lastTickNanos);
-        grants = new Grants(lastTickNanos);
+        grants = new Grants(writeLease, lastTickNanos);
         stalledIndices = new StalledIndices(random);
         confirmAtNanos = lastTickNanos;
     }
@@ -102,10 +107,10 @@ final class MetadataLeader {
         Optional<String> rival = heartbeats.rival(poll.node(), replica.state(), now);
         if (rival.isPresent()) {
             return CompletableFuture.completedFuture(
-                    new MetadataCalls.Answer(new MetadataCalls.NameTaken(rival.get()), 0));
+                    new MetadataCalls.Answer(new MetadataCalls.NameTaken(rival.get()), 0, 0));
         }
         heartbeats.heard(poll, now);
-        grants.asked(poll.node().name(), poll.closed(), now);
+        grants.asked(Holder.of(poll.node()), poll.held().version(), poll.closed());
         if (MembershipTimeouts.of(replica.state()).reviewGap().isZero()) {
             releaseSpreads();
         }
@@ -124,10 +129,13 @@ final class MetadataLeader {
     private MetadataCalls.Answer answerTo(MetadataCalls.Poll poll, long askedNanos) {
         ClusterState state = replica.state();
         // A replica that leads alone from an old disk is its own quorum, but it is behind its callers.
-        Duration lease = state.version() < poll.held().version()
-                ? Duration.ZERO
-                : grants.grant(poll.node().name(), askedNanos, state);
-        return new MetadataCalls.Answer(stateHistory.stateUpdateFor(poll.held(), state), lease.toMillis());
+        Grants.Grant grant = state.version() < poll.held().version()
+                ? Grants.Grant.NONE
+                : grants.grant(Holder.of(poll.node()), askedNanos, state);
+        return new MetadataCalls.Answer(
+                stateHistory.stateUpdateFor(poll.held(), state),
+                grant.queries().toMillis(),
+                grant.writes().toMillis());
     }
 
     private boolean answer(Held poll, long now) {
@@ -158,8 +166,14 @@ final class MetadataLeader {
     }
 
     CompletableFuture<Boolean> spreadToLeased(long version) {
-        BooleanSupplier known = () -> replica.state().version() >= version
-                && grants.everyHolder(node -> heartbeats.has(node, version), replica.state(), scheduler.nanoTime());
+        return whether(() -> grants.queriesGoBy(version, replica.state(), scheduler.nanoTime()));
+    }
+
+    CompletableFuture<Boolean> spreadToWriters(MetadataCalls.News news) {
+        return whether(() -> grants.writesGoBy(news, replica.state(), scheduler.nanoTime()));
+    }
+
+    private CompletableFuture<Boolean> whether(BooleanSupplier known) {
         return spreadUntil(known).thenApply(_ -> known.getAsBoolean());
     }
 
@@ -239,9 +253,9 @@ final class MetadataLeader {
                     node -> LOG.info("Node {} at {} is {}", node.name(), node.transport(), node.up() ? "up" : "down"));
             return Optional.of(new Command.SeeNodes(corrections));
         }
-        Optional<Deletion> finished = grants.finished(state, now);
-        if (finished.isPresent()) {
-            return Optional.of(new Command.FinishDeletion(finished.get().index()));
+        Optional<Command> due = grants.due(state, now);
+        if (due.isPresent()) {
+            return due;
         }
         Set<UUID> doubtful = replica.doubtfulGroups().ids(now);
         boolean starved = unrest.prevailsAmong(state.nodes().size(), now);

@@ -27,13 +27,25 @@ public final class MetadataService implements MetadataBlob {
     private final RaftHost host;
     private final Scheduler scheduler;
     private final Duration rebuildAfter;
+    private final Duration writeLease;
     private final RandomGenerator random;
     private volatile Optional<MetadataReplica> replica = Optional.empty();
     private Optional<MetadataLeader> leader = Optional.empty();
 
+    /** @param writeLease the length of those that it grants. It must be the same on every voter */
     public MetadataService(
-            Transport transport, RaftHost host, Scheduler scheduler, Duration rebuildAfter, RandomGenerator random) {
+            Transport transport,
+            RaftHost host,
+            Scheduler scheduler,
+            Duration rebuildAfter,
+            Duration writeLease,
+            RandomGenerator random) {
+        if (writeLease.compareTo(Lease.LENGTH) < 0) {
+            throw new IllegalArgumentException(
+                    "a write lease must outlast the lease on queries, which " + writeLease + " does not");
+        }
         this.host = host;
+        this.writeLease = writeLease;
         this.scheduler = scheduler;
         this.rebuildAfter = rebuildAfter;
         this.random = random;
@@ -42,6 +54,7 @@ public final class MetadataService implements MetadataBlob {
         serve(transport, MetadataCalls.SUBMIT, MetadataLeader::submit);
         serve(transport, MetadataCalls.SPREAD, MetadataLeader::spread);
         serve(transport, MetadataCalls.SPREAD_TO_LEASED, MetadataLeader::spreadToLeased);
+        serve(transport, MetadataCalls.SPREAD_TO_WRITERS, MetadataLeader::spreadToWriters);
         serve(transport, MetadataCalls.WORD, MetadataLeader::hearOf);
         transport.serve(
                 MetadataCalls.PASS_WORD_ON,
@@ -85,7 +98,7 @@ public final class MetadataService implements MetadataBlob {
         if (leader.isEmpty()) {
             replica.ifPresent(open -> open.leadingTerm().ifPresent(term -> {
                 LOG.info("Leading the metadata in term {}", term);
-                leader = Optional.of(new MetadataLeader(open, term, scheduler, rebuildAfter, random));
+                leader = Optional.of(new MetadataLeader(open, term, scheduler, rebuildAfter, writeLease, random));
             }));
         }
         return leader;

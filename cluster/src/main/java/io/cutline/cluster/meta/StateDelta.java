@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
+import io.cutline.cluster.state.Fences;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
  * @param users all of them, if any has changed
  * @param deletions likewise
  * @param deleted likewise
+ * @param fences likewise
  */
 record StateDelta(
         long version,
@@ -34,7 +36,8 @@ record StateDelta(
         GroupInfo metadata,
         Optional<Map<String, User>> users,
         Optional<Map<String, Deletion>> deletions,
-        @Added(tag = 0, skippable = true) Optional<List<UUID>> deleted) {
+        @Added(tag = 0, skippable = true) Optional<List<UUID>> deleted,
+        @Added(tag = 3) Optional<Fences> fences) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -55,7 +58,8 @@ record StateDelta(
                 to.metadata(),
                 Optional.of(to.users()).filter(users -> !users.equals(from.users())),
                 Optional.of(to.deletions()).filter(deletions -> !deletions.equals(from.deletions())),
-                Optional.of(to.deleted()).filter(deleted -> !deleted.equals(from.deleted())));
+                Optional.of(to.deleted()).filter(deleted -> !deleted.equals(from.deleted())),
+                Optional.of(to.fences()).filter(fences -> !fences.equals(from.fences())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -91,6 +95,7 @@ record StateDelta(
                 metadata,
                 users.orElse(from.users()),
                 deletions.orElse(from.deletions()),
-                deleted.orElse(from.deleted()));
+                deleted.orElse(from.deleted()),
+                fences.or(from::fencing));
     }
 }

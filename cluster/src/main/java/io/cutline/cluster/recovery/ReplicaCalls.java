@@ -51,11 +51,6 @@ public final class ReplicaCalls {
                 nodes.stream().filter(node -> !node.equals(transport.self())).toList(), REPLICA, group);
     }
 
-    /** Completes when each of the nodes has kept the notices, or has failed to answer. */
-    public CompletableFuture<?> leave(List<LossNotices.Notice> notices, Collection<String> nodes) {
-        return gather(nodes, LossNotices.LEAVE, new LossNotices.Notices(notices));
-    }
-
     /** Makes the survivors the group's only voters from {@code leastTerm} on at the earliest, although writes may be lost. */
     public CompletableFuture<Void> force(
             UUID group, List<String> survivors, long leastTerm, Function<String, RaftReplica.Sighting> seenOn) {

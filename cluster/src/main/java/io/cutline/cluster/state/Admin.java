@@ -36,6 +36,9 @@ public interface Admin {
 
     CompletableFuture<Void> deleteUser(String name, Optional<Author> by);
 
+    /** Lets a user whom a loss of metadata suspended log in again. */
+    CompletableFuture<Void> resumeUser(String name, Optional<Author> by);
+
     /** Starts or stops moving every replica off a node. */
     CompletableFuture<Void> drain(String node, boolean draining);
 
@@ -45,8 +48,9 @@ public interface Admin {
     /**
      * Lets each group of the index that has no leader go on with the replicas on the nodes that are up, or empty if there
      * are none. Acknowledged writes may be lost, so the index gets a new epoch. It gets one too if every group has a
-     * leader, which is the way out when a leader has come back without some of its writes. If the index is being deleted, the
-     * deletion stops waiting for its groups to be fenced. It fails with UNAVAILABLE, and changes nothing, if a node that is up
+     * leader, which is the way out when a leader has come back without some of its writes. Before it gives up a replica, it
+     * waits until that replica's node has heard of it or has no write lease. If the index is being deleted, it only waits for
+     * that to end. It fails with UNAVAILABLE, and changes nothing, if a node that is up
      * may have an intact replica of such a group and does not open it soon.
      */
     CompletableFuture<Void> acceptDataLoss(String index);

@@ -13,8 +13,9 @@ public record Author(String name, String verifier) {
     /** Throws unless the login still holds. */
     public Caller in(ClusterState state) {
         User user = state.users().get(name);
-        if (user == null || !user.verifier().equals(verifier)) {
-            throw ErrorCode.UNAUTHENTICATED.error("user [", name, "] has been deleted, or has another password");
+        if (user == null || user.suspended() || !user.verifier().equals(verifier)) {
+            throw ErrorCode.UNAUTHENTICATED.error(
+                    "user [", name, "] has been deleted or suspended, or has another password");
         }
         return new Caller(name, user::rights);
     }

@@ -22,13 +22,23 @@ public interface Catalog {
     }
 
     /**
-     * Completes unless another node is known to have taken this one's name, and then fails with UNAVAILABLE. It takes time only just
-     * after a stall, in which that may have happened.
+     * A state by which this node may serve documents and admit users: no forced act that it lacks has been acknowledged. It outlasts
+     * {@link #leased} on a node that is out of touch, and then fails in the same way.
      */
-    default CompletableFuture<Void> stillNamed() {
-        return CompletableFuture.completedFuture(null);
+    default CompletableFuture<ClusterState> writeLeased() {
+        return leased();
+    }
+
+    /** Whether {@link #writeLeased} would complete at once. */
+    default boolean holdsWriteLease() {
+        return holdsLease();
     }
 
     /** A state that holds every change acknowledged before this call. Fails with UNAVAILABLE after a few seconds without a leader. */
     CompletableFuture<ClusterState> sync();
+
+    /** In plain words, why a node without its write lease refuses. */
+    static String describeLapse(String node) {
+        return "node %s has not heard from the metadata's leader for too long, so its lease has lapsed".formatted(node);
+    }
 }

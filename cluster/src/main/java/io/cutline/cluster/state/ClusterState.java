@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param metadata the group that replicates this state. It has no shards, and its id is the cluster's
  * @param deletions the indices that are being deleted. They are not among {@code indices}
  * @param deleted the last indices whose deletion began, oldest first. They tell a node that was away what was not merely forgotten
+ * @param fencing the {@link #fences}, unless there are none
  */
 public record ClusterState(
         long version,
@@ -28,7 +29,8 @@ public record ClusterState(
         GroupInfo metadata,
         Map<String, User> users,
         Map<String, Deletion> deletions,
-        @Added(tag = 0, skippable = true) List<UUID> deleted) {
+        @Added(tag = 0, skippable = true) List<UUID> deleted,
+        @Added(tag = 3) Optional<Fences> fencing) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
     private static final int DELETIONS_REMEMBERED = 500;
 
@@ -38,11 +40,12 @@ public record ClusterState(
         users = Collections.unmodifiableMap(new TreeMap<>(users));
         deletions = Collections.unmodifiableMap(new TreeMap<>(deletions));
         deleted = List.copyOf(deleted);
+        fencing = fencing.filter(fences -> !fences.equals(Fences.NONE));
     }
 
     /** A state without users or deletions. */
     public ClusterState(long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices, GroupInfo metadata) {
-        this(version, nodes, indices, metadata, Map.of(), Map.of(), List.of());
+        this(version, nodes, indices, metadata, Map.of(), Map.of(), List.of(), Optional.empty());
     }
 
     /** A state that no group replicates. */
@@ -66,13 +69,12 @@ public record ClusterState(
 
     /** In plain words, what one of the {@link #deletions} waits for. */
     public String describeDeletion(String name) {
-        List<String> away =
-                deletions.get(name).unfenced(node -> isUp(node) || !nodes.containsKey(node), this::isSupplanting);
+        List<String> away = deletions.get(name).unfenced(this::isUp, this::isSupplanting);
         return away.isEmpty()
                 ? "index [%s] is being deleted, which ends once no node can answer from it".formatted(name)
                 : ("index [%s] is being deleted, which waits for nodes %s, as they may still take writes to it. "
-                                + "If they are gone for good, run: cutline admin accept-data-loss %s")
-                        .formatted(name, away, name);
+                                + "It ends by itself when they are back or their leases have lapsed")
+                        .formatted(name, away);
     }
 
     /** The index, or INDEX_NOT_FOUND, or UNAVAILABLE while it is being deleted. */
@@ -94,6 +96,48 @@ public record ClusterState(
     /** Whether an earlier node of this name may still be running, and count for something. */
     public boolean isSupplanting(String node) {
         return nodes.containsKey(node) && nodes.get(node).supplanting();
+    }
+
+    public Fences fences() {
+        return fencing.orElse(Fences.NONE);
+    }
+
+    public boolean listsAsUp(Holder holder) {
+        return isUp(holder.node()) && Holder.of(nodes.get(holder.node())).equals(holder);
+    }
+
+    /** Every process that may hold a lease on this state or an earlier one. */
+    public Stream<Holder> holders() {
+        return Stream.concat(processesUp().stream(), lapsing());
+    }
+
+    /** Those of the {@link #holders} that may go by this name. */
+    public Stream<Holder> holdersNamed(String node) {
+        return Stream.concat(
+                Stream.ofNullable(nodes.get(node)).filter(NodeInfo::up).map(Holder::of),
+                lapsing().filter(holder -> holder.mayBeNamed(node)));
+    }
+
+    private Stream<Holder> lapsing() {
+        return fences().lapsing().stream().map(Fences.Lapsing::holder);
+    }
+
+    private List<Holder> processesUp() {
+        return nodes.values().stream().filter(NodeInfo::up).map(Holder::of).toList();
+    }
+
+    /** Whether processes that have not heard some news may be a quorum. {@code hasHeard} speaks only of those that are listed. */
+    public boolean mayHaveUnawareQuorum(GroupInfo group, Predicate<String> hasHeard) {
+        // A predecessor that its group has unseated makes no quorum with the rest, but it may with other predecessors.
+        return !group.unawareQuorum(hasHeard, this::isSupplanting).isEmpty()
+                || !group.quorumAmong(node -> isSupplanting(node) || hasLeasedPredecessor(node))
+                        .isEmpty();
+    }
+
+    private boolean hasLeasedPredecessor(String node) {
+        return nodes.containsKey(node)
+                && lapsing()
+                        .anyMatch(holder -> holder.node().equals(node) && !holder.equals(Holder.of(nodes.get(node))));
     }
 
     /**
@@ -138,21 +182,38 @@ public record ClusterState(
     }
 
     public ClusterState withVersion(long newVersion) {
-        return new ClusterState(newVersion, nodes, indices, metadata, users, deletions, deleted);
+        return new ClusterState(newVersion, nodes, indices, metadata, users, deletions, deleted, fencing);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
-        return new ClusterState(version, newNodes, indices, metadata, users, deletions, deleted);
+        return new ClusterState(version, newNodes, indices, metadata, users, deletions, deleted, fencing);
+    }
+
+    /** As {@link #withNodes}, and it remembers the leases of the processes that cease to be listed as up. */
+    public ClusterState withNodesAndLeases(Map<String, NodeInfo> newNodes) {
+        ClusterState next = withNodes(newNodes);
+        return next.withFences(fences().following(processesUp(), next.processesUp(), version));
+    }
+
+    public ClusterState withFences(Fences fences) {
+        return new ClusterState(version, nodes, indices, metadata, users, deletions, deleted, Optional.of(fences));
+    }
+
+    /** For metadata that goes on from here although it may have gone further: it may have revoked any user, and listed any process. */
+    public ClusterState afterLossOfMetadata() {
+        Map<String, User> suspended = new TreeMap<>(users);
+        suspended.replaceAll((_, user) -> user.withSuspended(true));
+        return withUsers(suspended).withFences(fences().with(new Fences.Lapsing(Holder.UNKNOWN, version)));
     }
 
     public ClusterState withUsers(Map<String, User> newUsers) {
-        return new ClusterState(version, nodes, indices, metadata, newUsers, deletions, deleted);
+        return new ClusterState(version, nodes, indices, metadata, newUsers, deletions, deleted, fencing);
     }
 
     public ClusterState withIndex(IndexInfo index) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.put(index.name(), index);
-        return new ClusterState(version, nodes, changed, metadata, users, deletions, deleted);
+        return new ClusterState(version, nodes, changed, metadata, users, deletions, deleted, fencing);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {
@@ -162,7 +223,7 @@ public record ClusterState(
                 .distinct()
                 .toList();
         List<UUID> last = all.subList(Math.max(0, all.size() - DELETIONS_REMEMBERED), all.size());
-        return new ClusterState(version, nodes, indices, metadata, users, changed, last);
+        return new ClusterState(version, nodes, indices, metadata, users, changed, last, fencing);
     }
 
     /**
@@ -172,7 +233,7 @@ public record ClusterState(
     public ClusterState withoutRecordOf(Predicate<Deletion> overridden) {
         List<UUID> kept = new ArrayList<>(deleted);
         deletions.values().stream().filter(overridden).map(Deletion::index).forEach(kept::remove);
-        return new ClusterState(version, nodes, indices, metadata, users, deletions, kept);
+        return new ClusterState(version, nodes, indices, metadata, users, deletions, kept, fencing);
     }
 
     /** Without the index of this name, or its deletion. */
@@ -186,7 +247,7 @@ public record ClusterState(
         changed.keySet().removeIf(names.negate());
         Map<String, Deletion> pending = new TreeMap<>(deletions);
         pending.keySet().removeIf(names.negate());
-        return new ClusterState(version, nodes, changed, metadata, users, pending, deleted);
+        return new ClusterState(version, nodes, changed, metadata, users, pending, deleted, fencing);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -197,6 +258,6 @@ public record ClusterState(
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.replaceAll((_, index) ->
                 index.withGroups(index.groups().stream().map(replace).toList()));
-        return new ClusterState(version, nodes, changed, replace.apply(metadata), users, deletions, deleted);
+        return new ClusterState(version, nodes, changed, replace.apply(metadata), users, deletions, deleted, fencing);
     }
 }

@@ -9,11 +9,11 @@ import java.util.function.Predicate;
  *
  * <p>A node that hears of a deletion closes its replicas for good: after a restart it opens none before it has the newest
  * metadata. A group is <i>fenced</i> once the replicas that may still be open are too few for a quorum, since every write
- * and every real-time read needs one.
+ * and every real-time read needs one. It is also fenced once none of those is on a node that has its write lease.
  *
  * @param index the index's uuid
  * @param groups as they were when the deletion began. No replica is placed anywhere else afterwards
- * @param forced an operator has said that the replicas out of reach are gone for good
+ * @param forced set only by stored entries of format 4. It shortens no wait
  */
 public record Deletion(UUID index, List<GroupInfo> groups, boolean forced) {
     public static Deletion of(IndexInfo index) {
@@ -24,10 +24,9 @@ public record Deletion(UUID index, List<GroupInfo> groups, boolean forced) {
         return new Deletion(index, groups, true);
     }
 
-    /** Those nodes whose replicas are open and keep some group from being fenced. Empty once all are fenced. */
+    /** Those nodes whose replicas are open and may be a quorum of some group. */
     public List<String> unfenced(Predicate<String> hasClosed, Predicate<String> isSupplanting) {
         return groups.stream()
-                .filter(_ -> !forced)
                 .flatMap(group -> group.unawareQuorum(hasClosed, isSupplanting).stream())
                 .distinct()
                 .sorted()

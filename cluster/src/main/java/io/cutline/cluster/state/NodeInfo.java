@@ -6,9 +6,9 @@ import io.cutline.core.wire.Added;
  * A node that has joined. Addresses are {@code host:port}.
  *
  * @param zone what it may fail together with, or empty
- * @param up whether the metadata leader hears from it. A hint: nothing is safe because of it
- * @param supplanting it has taken its name from a node at another address, which may only hang, and still count in some group or
- *     have its lease. A node says so in its polls until that cannot be, and is listed so if its address has changed
+ * @param up whether the metadata leader hears from it. Only then is it granted leases
+ * @param supplanting it has taken its name from a node at another address, which may only hang, and still count in some group.
+ *     A node says so in its polls until that cannot be, and is listed so if its address has changed
  */
 public record NodeInfo(
         String name,

@@ -9,6 +9,7 @@ import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.Fences;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
@@ -59,12 +60,24 @@ class DataServiceTest {
         }
 
         @Override
+        public boolean holdsWriteLease() {
+            return leasedOnArrival;
+        }
+
+        @Override
+        public CompletableFuture<ClusterState> writeLeased() {
+            return lease.thenApply(_ -> state());
+        }
+
+        @Override
         public CompletableFuture<ClusterState> sync() {
             return CompletableFuture.completedFuture(state());
         }
     };
 
-    private volatile CompletableFuture<Void> noLossNotice = CompletableFuture.completedFuture(null);
+    private volatile CompletableFuture<Void> lease = CompletableFuture.completedFuture(null);
+
+    private volatile boolean leasedOnArrival = true;
 
     @TempDir
     Path folder;
@@ -80,7 +93,6 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
-                        _ -> noLossNotice,
                         raft,
                         store,
                         new WriteAdmission(folder),
@@ -115,7 +127,6 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
-                        _ -> noLossNotice,
                         raft,
                         new ListStore(() -> {}),
                         new WriteAdmission(folder),
@@ -130,26 +141,37 @@ class DataServiceTest {
                 var request = new GroupCalls.Request(GROUP.id(), leading.term(), leading.appliedIndex(), entry);
                 return transport
                         .call("n0", GroupCalls.REQUEST, request, patience)
-                        .handle((reply, failure) ->
-                                failure == null ? reply.getClass().getSimpleName() : failure.getMessage());
+                        .handle((reply, failure) -> failure == null ? reply.toString() : failure.getMessage());
             };
-            assertThat(write.get().join()).isEqualTo("Done");
+            assertThat(write.get().join()).startsWith("Done");
 
-            noLossNotice = CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("a notice"));
-            assertThat(write.get().join()).contains("a notice");
+            lease = CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("it lapsed on the way"));
+            assertThat(write.get().join()).contains("it lapsed on the way");
 
-            // The notice is settled by the news that the override took effect.
-            noLossNotice = new CompletableFuture<>();
+            leasedOnArrival = false;
+            assertThat(write.get().join()).startsWith("Fenced").contains("its lease has lapsed");
+            leasedOnArrival = true;
+
+            // The lease is renewed together with the news that the override took effect.
+            lease = new CompletableFuture<>();
             CompletableFuture<String> held = write.get();
+            await().atMost(patience).until(() -> lease.getNumberOfDependents() > 0);
             goOnWith(GroupInfo.unstarted(new UUID(0, 5), 0, 1, List.of("n1")));
-            noLossNotice.complete(null);
+            lease.complete(null);
             assertThat(held.join()).contains("has given up");
 
             goOnWith(GROUP.rescuedOn(List.of("n1")));
             assertThat(write.get().join()).contains("has given up");
 
+            state.set(ClusterState.EMPTY);
+            assertThat(write.get().join()).as("to a deleted index").contains("has given up");
+
+            var freeze = new Fences.Freeze(new UUID(0, 6), INDEX.name(), List.of(GROUP.id()), List.of());
+            state.set(ClusterState.EMPTY.withIndex(INDEX).withFences(Fences.NONE.with(freeze)));
+            assertThat(write.get().join()).contains("is giving up");
+
             goOnWith(GROUP.rescuedOn(List.of("n0")));
-            assertThat(write.get().join()).isEqualTo("Done");
+            assertThat(write.get().join()).startsWith("Done");
         }
     }
 
@@ -166,7 +188,6 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
-                        _ -> noLossNotice,
                         raft,
                         store,
                         new WriteAdmission(folder, writes),
@@ -186,7 +207,7 @@ class DataServiceTest {
             send.apply(new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of(put)))
                     .join();
 
-            noLossNotice = new CompletableFuture<>();
+            lease = new CompletableFuture<>();
             List<CompletableFuture<GroupCalls.Reply>> reads = Stream.generate(
                             () -> send.apply(new GroupCalls.Operation.Get(0, "1", 0)))
                     .limit(40)
@@ -195,7 +216,7 @@ class DataServiceTest {
             await().atMost(patience)
                     .until(() ->
                             reads.stream().filter(CompletableFuture::isDone).count() >= 24);
-            noLossNotice.complete(null);
+            lease.complete(null);
             assertThat(reads.stream().map(CompletableFuture::join))
                     .hasAtLeastOneElementOfType(GroupCalls.Reply.Done.class)
                     .hasAtLeastOneElementOfType(GroupCalls.Reply.Refused.class);
@@ -216,7 +237,6 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
-                        _ -> noLossNotice,
                         raft,
                         new ListStore(commits::arriveAndAwaitAdvance),
                         new WriteAdmission(folder),
@@ -243,7 +263,6 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
-                        _ -> noLossNotice,
                         null,
                         null,
                         new WriteAdmission(folder),

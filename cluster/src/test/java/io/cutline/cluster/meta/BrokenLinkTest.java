@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.health.Detours;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.relay.Grid;
@@ -46,7 +47,13 @@ class BrokenLinkTest {
                 health.transport(), node, health, () -> clients.get(name).state());
         node.repeat(Duration.ofSeconds(1), () -> grid.neighbours(name).forEach(health::watch));
         if (VOTERS.contains(name)) {
-            new MetadataService(detours, new ModelHost(node, log), node, Duration.ofHours(1), sim.random())
+            new MetadataService(
+                            detours,
+                            new ModelHost(node, log),
+                            node,
+                            Duration.ofHours(1),
+                            NodeConfig.WRITE_LEASE,
+                            sim.random())
                     .open(Files.createDirectory(folder.resolve(name)), METADATA, _ -> {});
         }
         var info = new NodeInfo(name, name + ":9300", "", "", "", true, false);

@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.data.Documents;
@@ -78,7 +79,8 @@ class FoundersTest {
                     Optional::empty,
                     new ReplicaCalls(leader),
                     new StatusCollector(leader, scheduler),
-                    new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client))) {
+                    new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client),
+                    NodeConfig.WRITE_LEASE)) {
                 client.start(_ -> true, () -> true, _ -> {});
                 await().atMost(Duration.ofMinutes(1))
                         .until(() -> client.leader().isPresent());

@@ -2,8 +2,10 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
+import io.cutline.cluster.state.Holder;
 import io.cutline.cluster.state.NodeInfo;
 import java.time.Duration;
 import java.util.List;
@@ -19,13 +21,14 @@ class GrantsTest {
     void aDeletionWaitsForTheLeaseOfANodeThatWasReplaced() {
         NodeInfo first = new NodeInfo("a", "old:9300", "", "", "", true, false);
         NodeInfo second = new NodeInfo("a", "new:9300", "", "", "", true, false);
-        Grants grants = new Grants(0);
-        grants.asked("a", Set.of(DELETION.index()), 0);
+        Grants grants = new Grants(NodeConfig.WRITE_LEASE, 0);
+        grants.asked(Holder.of(second), 1, Set.of(DELETION.index()));
 
-        assertThat(grants.finished(listing(first.listedAfter(first)), 0)).isPresent();
-        ClusterState replaced = listing(second.listedAfter(first));
-        assertThat(grants.finished(replaced, Lease.LENGTH.toNanos())).isEmpty();
-        assertThat(grants.finished(replaced, Duration.ofSeconds(11).toNanos())).isPresent();
+        assertThat(grants.due(listing(second), 0)).isPresent();
+        ClusterState replaced = new Command.SeeNodes(List.of(second)).applyTo(listing(first));
+        assertThat(grants.due(replaced, Lease.LENGTH.toNanos())).isEmpty();
+        assertThat(grants.due(replaced, Duration.ofSeconds(11).toNanos()))
+                .contains(new Command.FinishDeletion(DELETION.index()));
     }
 
     private static ClusterState listing(NodeInfo node) {

@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.data.Documents;
@@ -52,7 +53,6 @@ class LateOverrideTest {
     private final ThreadScheduler scheduler = new ThreadScheduler("metadata");
     private final MetadataClient client = new MetadataClient(SELF, leader, scheduler, () -> Optional.of(VOTERS));
     private final CompletableFuture<Void> askedWithoutMajority = new CompletableFuture<>();
-    private final List<String> noticesLeftWith = new CopyOnWriteArrayList<>();
     private volatile boolean hasMajority = true;
     private volatile boolean outlastsTheSurvey;
 
@@ -81,8 +81,6 @@ class LateOverrideTest {
                 hasMajority = false;
             } else if (rpc.name().equals("replicas.node") && node.equals("a")) {
                 return CompletableFuture.completedFuture((R) new ReplicaCalls.NodeReport(1, Map.of()));
-            } else if (rpc.name().equals("replicas.leaveNotices") && logged.isEmpty()) {
-                noticesLeftWith.add(node);
             }
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("no answer"));
         }
@@ -108,7 +106,8 @@ class LateOverrideTest {
                 Optional::empty,
                 new ReplicaCalls(leader),
                 new StatusCollector(leader, scheduler),
-                new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client));
+                new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client),
+                NodeConfig.WRITE_LEASE);
     }
 
     @Test
@@ -117,17 +116,16 @@ class LateOverrideTest {
             CompletableFuture<Void> accepted = admin.acceptDataLoss("books");
             assertThat(CompletableFuture.anyOf(accepted, askedWithoutMajority)).succeedsWithin(PATIENCE);
             assertThat(logged).isEmpty();
-            assertThat(noticesLeftWith).isEmpty();
         }
     }
 
     @Test
-    void everyNodeIsLeftANoticeBeforeALossCanBeLogged() {
+    void noLossIsSentBeforeItsFreezeIsCommitted() {
         outlastsTheSurvey = true;
         try (ClusterAdmin admin = admin()) {
             admin.acceptDataLoss("books");
             await().atMost(PATIENCE).until(() -> !logged.isEmpty());
-            assertThat(noticesLeftWith).contains("a", "h");
+            assertThat(logged).hasOnlyElementsOfType(Command.Freeze.class);
         }
     }
 

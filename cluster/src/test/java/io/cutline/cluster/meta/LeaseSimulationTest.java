@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.health.Detours;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.raft.Machine;
@@ -161,8 +162,8 @@ class LeaseSimulationTest {
             PeerHealth health = new PeerHealth(node, node);
             Detours detours =
                     new Detours(node, node, health, () -> clients.get(name).state());
-            MetadataService service =
-                    new MetadataService(detours, new ModelHost(node, log), node, Duration.ofHours(1), sim.random());
+            MetadataService service = new MetadataService(
+                    detours, new ModelHost(node, log), node, Duration.ofHours(1), NodeConfig.WRITE_LEASE, sim.random());
             if (VOTERS.contains(name)) {
                 service.open(data, METADATA, _ -> {});
             }

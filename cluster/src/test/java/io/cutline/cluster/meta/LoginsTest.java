@@ -2,12 +2,15 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.NodeConfig;
+import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.cluster.state.User;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import io.cutline.simulation.SimNode;
@@ -28,7 +31,7 @@ class LoginsTest {
 
     private final Simulation simulation = new Simulation(1);
     private final Map<String, ClusterState> states = new HashMap<>();
-    private final Map<String, Long> leasedUntil = new HashMap<>();
+    private final Map<String, Long> cutOffNanos = new HashMap<>();
     private final Map<String, Logins> logins = new HashMap<>();
 
     @Test
@@ -59,13 +62,18 @@ class LoginsTest {
     }
 
     @Test
-    void aMajorityThatIsCutOffGoesOnAndSoTheDeletionIsNotAcknowledged() {
+    void aMajorityThatIsCutOffGoesOnForItsLeaseAndTheDeletionWaitsThatOut() {
         start(List.of(List.of("d", "e", "f")));
         cutOff("e", "f");
         List.of("e", "f").forEach(node -> simulation.network().isolate(node, NODES.subList(0, 4)));
-        assertThat(awaited(deleteAna()).exceptionNow()).hasMessageContaining("[e, f]");
+        CompletableFuture<Void> deleted = deleteAna();
+        simulation.run(NodeConfig.WRITE_LEASE.minusSeconds(1));
         assertThat(awaited(logins.get("f").current())).isCompleted();
         assertThat(logins.get("f").users()).containsKey("ana");
+        assertThat(deleted).isNotDone();
+
+        assertThat(awaited(deleted)).isCompleted();
+        assertThat(awaited(logins.get("f").current())).isCompletedExceptionally();
     }
 
     @Test
@@ -76,7 +84,9 @@ class LoginsTest {
         states.replaceAll((_, state) -> state.withNodes(nodes));
         cutOff("f");
         simulation.network().isolate("f", NODES.subList(0, 5));
-        assertThat(awaited(deleteAna())).isCompletedExceptionally();
+        CompletableFuture<Void> deleted = deleteAna();
+        simulation.run(NodeConfig.WRITE_LEASE.minusSeconds(1));
+        assertThat(deleted).isNotDone();
     }
 
     @Test
@@ -106,14 +116,43 @@ class LoginsTest {
         for (String name : NODES) {
             SimNode node = simulation.start(name);
             states.put(name, state);
-            logins.put(
-                    name,
-                    new Logins(
-                            node,
-                            node,
-                            () -> states.get(name),
-                            () -> simulation.nowNanos() < leasedUntil.getOrDefault(name, Long.MAX_VALUE)));
+            logins.put(name, new Logins(node, node, catalogOf(name), _ -> spreadToWriters()));
         }
+    }
+
+    private Catalog catalogOf(String node) {
+        return new Catalog() {
+            @Override
+            public ClusterState state() {
+                return states.get(node);
+            }
+
+            @Override
+            public boolean holdsLease() {
+                return holds(node, Lease.LENGTH);
+            }
+
+            @Override
+            public CompletableFuture<ClusterState> writeLeased() {
+                return holds(node, NodeConfig.WRITE_LEASE) ? CompletableFuture.completedFuture(state()) : sync();
+            }
+
+            @Override
+            public CompletableFuture<ClusterState> sync() {
+                return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("no leader"));
+            }
+        };
+    }
+
+    private boolean holds(String node, Duration lease) {
+        return !cutOffNanos.containsKey(node) || simulation.nowNanos() - cutOffNanos.get(node) < lease.toNanos();
+    }
+
+    /** What {@link LeaseSimulationTest} shows of the real one. */
+    private CompletableFuture<Void> spreadToWriters() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        simulation.after(cutOffNanos.isEmpty() ? Duration.ZERO : NodeConfig.WRITE_LEASE, () -> done.complete(null));
+        return done;
     }
 
     private static GroupInfo groupOn(List<String> nodes) {
@@ -123,12 +162,12 @@ class LoginsTest {
     /** They hear nothing more from the metadata, which has just renewed their leases. */
     private void cutOff(String... nodes) {
         for (String node : nodes) {
-            leasedUntil.put(node, simulation.nowNanos() + Lease.LENGTH.toNanos());
+            cutOffNanos.put(node, simulation.nowNanos());
         }
     }
 
     private CompletableFuture<Void> deleteAna() {
-        states.replaceAll((node, state) -> leasedUntil.containsKey(node)
+        states.replaceAll((node, state) -> cutOffNanos.containsKey(node)
                 ? state
                 : state.withUsers(Map.of()).withVersion(2));
         return logins.get("a").awaitKnown();

@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupChange;
@@ -34,7 +35,13 @@ class ManyNodesTest {
 
     @BeforeEach
     void startAllAtOnce(@TempDir Path folder) throws IOException {
-        new MetadataService(leader, new InstantLog(leader), leader, Duration.ofMinutes(1), sim.random())
+        new MetadataService(
+                        leader,
+                        new InstantLog(leader),
+                        leader,
+                        Duration.ofMinutes(1),
+                        NodeConfig.WRITE_LEASE,
+                        sim.random())
                 .open(folder, VOTERS, _ -> {});
         for (int i = 0; i < NODES; i++) {
             SimNode node = i == 0 ? leader : sim.start("n" + i);

@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.simulation.ModelLog;
@@ -33,7 +34,8 @@ class SilentLeaderTest {
         GroupInfo metadata = GroupInfo.unstarted(new UUID(0, 0), 0, 0, VOTERS);
         for (String name : List.of("n0", "n1", "n2", "n3")) {
             SimNode node = sim.start(name);
-            var service = new MetadataService(node, new ModelHost(node, log), node, Duration.ofHours(1), sim.random());
+            var service = new MetadataService(
+                    node, new ModelHost(node, log), node, Duration.ofHours(1), NodeConfig.WRITE_LEASE, sim.random());
             if (VOTERS.contains(name)) {
                 service.open(Files.createDirectory(folder.resolve(name)), metadata, _ -> {});
             }

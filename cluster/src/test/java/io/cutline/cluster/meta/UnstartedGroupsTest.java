@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.raft.RaftReplica.Role;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -38,7 +39,8 @@ class UnstartedGroupsTest {
 
     @BeforeEach
     void form(@TempDir Path folder) throws IOException {
-        var service = new MetadataService(voter, log, voter, Duration.ofMinutes(1), sim.random());
+        var service =
+                new MetadataService(voter, log, voter, Duration.ofMinutes(1), NodeConfig.WRITE_LEASE, sim.random());
         replica = (MetadataReplica) service.open(folder, FOUNDED, _ -> {});
         for (int i = 0; i < 14; i++) {
             SimNode node = i == 0 ? voter : sim.start("n" + i);

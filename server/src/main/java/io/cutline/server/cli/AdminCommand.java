@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,9 +53,19 @@ final class AdminCommand {
     @Command(
             name = "accept-metadata-loss",
             description =
-                    "Lets the metadata go on with the voters that are up. Recently created indices may be lost, and recent changes to users undone.")
+                    "Lets the metadata go on with the voters that are up. Recently created indices may be lost, and every user but the first is suspended.")
     void acceptMetadataLoss() throws IOException {
         call("POST", "/_cluster/_accept_metadata_loss");
+    }
+
+    @Command(
+            name = "resume-user",
+            description =
+                    "Lets users whom accept-metadata-loss suspended log in again. First repeat any recent change to them.")
+    void resumeUser(@Parameters(paramLabel = "USER", arity = "1..*") List<String> users) throws IOException {
+        for (String user : users) {
+            call("POST", "/_security/user/" + escape(user) + "/_resume");
+        }
     }
 
     private void call(String method, String path) throws IOException {

@@ -145,6 +145,7 @@ final class NodeCommand implements Callable<Integer> {
                 seeds,
                 seedsKeptUp,
                 rebuildAfter,
+                NodeConfig.WRITE_LEASE,
                 credentials.isPresent() ? Optional.of(credentials.get().forPeers()) : Optional.empty());
         ClassPreloader.run();
         Node node = Node.start(

@@ -34,6 +34,7 @@ public final class UserEndpoints {
                 "/_security/user/{name}",
                 request -> put(request.segment("name"), request, "password", "rights"));
         router.add("DELETE", "/_security/user/{name}", this::delete);
+        router.add("POST", "/_security/user/{name}/_resume", this::resume);
         router.forAnyUser()
                 .add(
                         "PUT POST",
@@ -44,7 +45,11 @@ public final class UserEndpoints {
     private Reply list() {
         ObjectNode json = Json.object();
         users.all().forEach((name, user) -> {
-            ObjectNode rights = json.putObject(name).putObject("rights");
+            ObjectNode entry = json.putObject(name);
+            if (user.suspended()) {
+                entry.put("suspended", true);
+            }
+            ObjectNode rights = entry.putObject("rights");
             user.rights().byPattern().forEach((pattern, right) -> rights.put(pattern, right.label()));
         });
         return Reply.of(200, json);
@@ -74,6 +79,12 @@ public final class UserEndpoints {
         }
         admin.deleteUser(name, users.authorOf(request.caller())).join();
         users.awaitKnown();
+        return Reply.acknowledged();
+    }
+
+    private Reply resume(Request request) {
+        admin.resumeUser(changeable(request.segment("name")), users.authorOf(request.caller()))
+                .join();
         return Reply.acknowledged();
     }
 

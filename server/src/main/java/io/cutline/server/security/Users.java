@@ -67,7 +67,7 @@ public final class Users {
         return all;
     }
 
-    /** The caller has the user's rights of the moment, and none once the user is deleted or has another password. */
+    /** The caller has the user's rights of the moment, and none once the user is deleted, is suspended or has another password. */
     public Claim claim(String name) {
         if (!isFirst(name)) {
             requireCurrent();
@@ -151,13 +151,20 @@ public final class Users {
                 () -> find(name).filter(now -> now.verifier().equals(atLogin.verifier()));
         return new Caller(
                 name,
-                () -> current.get().map(User::rights).orElse(Rights.NONE),
+                () -> {
+                    // A connection may stay open for longer than any change to its user waits.
+                    if (!isFirst(name) && !catalog.holdsWriteLease()) {
+                        throw ErrorCode.UNAVAILABLE.error(
+                                "this node has not heard from the metadata's leader for too long to tell what a user may do");
+                    }
+                    return current.get().map(User::rights).orElse(Rights.NONE);
+                },
                 () -> current.get().isPresent());
     }
 
     private Optional<User> find(String name) {
         return isFirst(name)
                 ? Optional.of(new User(first.verifier(), Rights.ALL))
-                : Optional.ofNullable(logins.users().get(name));
+                : Optional.ofNullable(logins.users().get(name)).filter(user -> !user.suspended());
     }
 }

@@ -43,7 +43,7 @@ class ScramTest implements Catalog {
         Authority authority = Authority.in(dir);
         authority.setFirstUser(new FirstUser("admin", Verifier.of(PASSWORD).format()));
         security = Credentials.read(authority.issue(List.of("localhost")))
-                .forClients(this, new Logins(node, node, this::state, () -> false));
+                .forClients(this, new Logins(node, node, this, _ -> new CompletableFuture<>()));
     }
 
     @AfterEach
