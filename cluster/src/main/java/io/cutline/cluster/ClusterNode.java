@@ -4,6 +4,7 @@ import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.data.WriteAdmission;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.DataFolder;
@@ -78,7 +79,8 @@ public final class ClusterNode implements AutoCloseable {
     private final ClusterAdmin admin;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private ClusterNode(NodeConfig config, MeterRegistry meters, Deque<AutoCloseable> parts) throws IOException {
+    private ClusterNode(NodeConfig config, LedgerChecks.Reader ledger, MeterRegistry meters, Deque<AutoCloseable> parts)
+            throws IOException {
         this.parts = parts;
         NodeInfo self = new NodeInfo(
                 config.name(),
@@ -119,6 +121,7 @@ public final class ClusterNode implements AutoCloseable {
         data = own(new DataService(
                 detours,
                 catalog,
+                new LedgerChecks(detours.withoutPings(), catalog, catalog::leader).serving(metadata::confirmed, ledger),
                 raft,
                 shardStore,
                 new WriteAdmission(config.data(), memory.child(MemoryUse.WRITES)),
@@ -165,10 +168,11 @@ public final class ClusterNode implements AutoCloseable {
      *
      * @throws IOException with a message for the operator, if the folder or the port cannot be used
      */
-    public static ClusterNode start(NodeConfig config, MeterRegistry meters) throws IOException {
+    public static ClusterNode start(NodeConfig config, LedgerChecks.Reader ledger, MeterRegistry meters)
+            throws IOException {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
-            return new ClusterNode(config, meters, parts);
+            return new ClusterNode(config, ledger, meters, parts);
         } catch (IOException | RuntimeException e) {
             closeAll(parts);
             throw e;

@@ -35,15 +35,18 @@ record NodeDuties(String self, Discovery discovery, MetadataClient client, Metad
         roster.map(Roster::group)
                 .or(() -> Optional.of(state.metadata()))
                 .filter(group -> group.hosts().contains(self))
-                .ifPresent(group ->
-                        replicas.put(group.id(), new ReplicaAssignment(group, OptionalInt.empty(), metadata::open)));
+                .ifPresent(group -> replicas.put(
+                        group.id(),
+                        new ReplicaAssignment(group, OptionalInt.empty(), Optional.empty(), metadata::open)));
         if (joined) {
             for (IndexInfo index : state.indices().values()) {
                 ReplicaAssignment.Opener opener =
                         (folder, group, onFailure) -> data.open(index, group, folder, onFailure);
                 OptionalInt epoch = OptionalInt.of(index.epoch());
                 index.groupsOn(self)
-                        .forEach(group -> replicas.put(group.id(), new ReplicaAssignment(group, epoch, opener)));
+                        .forEach(group -> replicas.put(
+                                group.id(),
+                                new ReplicaAssignment(group, epoch, Optional.of(data.salvage(index, group)), opener)));
             }
         }
         Set<UUID> deleted = state.deletions().values().stream()

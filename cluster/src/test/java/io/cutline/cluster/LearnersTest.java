@@ -279,9 +279,9 @@ class LearnersTest {
         }
     }
 
-    /** Old disks say nothing of what they lack, so the voters go on. */
+    /** Old disks say nothing of what they lack, so the voters elect a leader. */
     @Test
-    void aLearnerKeepsWritesWhichTheVotersLostUntilTheLossIsAccepted() throws IOException {
+    void aLearnerWithWritesThatTheVotersLostStopsTheIndexAndThenSuppliesThem() throws IOException {
         try (TestCluster cluster = withTwoLearners()) {
             GroupInfo group = group(cluster);
             int[] voters = numbers(group.members());
@@ -299,15 +299,15 @@ class LearnersTest {
             }
             Path witness = Files.createFile(cluster.folder(learners[0], group).resolve("witness"));
             cluster.start(voters).start(learners[0]);
-            eventually().until(complains(cluster, Health.Status.YELLOW, "holds writes that its group has lost"));
+            eventually().until(complains(cluster, Health.Status.RED, "holds writes that its group has lost"));
             throughout().until(() -> Files.exists(witness));
+            assertThatThrownBy(() -> cluster.count("a")).hasMessageContaining("accept-data-loss a");
 
             cluster.admin().acceptDataLoss("a").join();
-            cluster.awaitGreen();
-            cluster.assertEveryReplicaHas("a", 20);
+            awaitReplicas(cluster, 3, 2);
             eventually()
                     .untilAsserted(() -> assertThat(IntStream.range(0, 5).mapToObj(node -> readable(cluster, node)))
-                            .containsOnly(Optional.of(20L)));
+                            .containsOnly(Optional.of(60L)));
         }
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -41,6 +43,9 @@ final class TestCluster implements AutoCloseable {
     static final Mapping MAPPING = new Mapping(List.of(new Mapping.Field("n", FieldType.LONG)));
     private static final int FIRST_PORT = 12_200;
     private static final int PORTS = 10;
+
+    /** Stands in for the ledger, since no cuts are made here. */
+    final Map<UUID, LedgerChecks.Floor> floors = new ConcurrentHashMap<>();
 
     private final Path root;
     private final ServerSocket reservation = reservePorts();
@@ -145,7 +150,7 @@ final class TestCluster implements AutoCloseable {
                 rebuildAfter,
                 writeLease,
                 Optional.empty());
-        running.put(node, ClusterNode.start(config, new SimpleMeterRegistry()));
+        running.put(node, ClusterNode.start(config, _ -> floors, new SimpleMeterRegistry()));
         if (!founded && IntStream.range(0, seeds.size()).allMatch(running::containsKey)) {
             founded = true;
             node(node).found(PATIENCE);

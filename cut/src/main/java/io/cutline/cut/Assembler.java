@@ -115,6 +115,7 @@ final class Assembler {
         rounds.removeIf(round -> now - round.instant() > CutCalls.ROUND_LIMIT.toNanos());
         if (ticks++ % 2 == 0) {
             unasked.addLast(new Round(now));
+            agreeOnLosses(state);
         }
         // A cluster that is forming has enough to do, and no cuts to make.
         List<String> nodes = openIndices(state).isEmpty()
@@ -128,6 +129,17 @@ final class Assembler {
             ask(nodes, unasked.removeFirst());
         }
         publishNewest();
+    }
+
+    /** A loss that the cuts have shown stops the documents too, and one that a learner has shown stops the cuts. */
+    private void agreeOnLosses(ClusterState state) {
+        for (IndexInfo index : openIndices(state)) {
+            if (ledger.hasEnded(index) && !index.lostWrites()) {
+                metadataBlob.noteLoss(term, index);
+            } else if (index.lostWrites() && !ledger.hasEnded(index)) {
+                ledger = ledger.ending(index);
+            }
+        }
     }
 
     private Map<UUID, Long> silentGroups(ClusterState state, long now) {
@@ -191,7 +203,7 @@ final class Assembler {
                 UUID group = index.groups().get(place).id();
                 if (groups.test(group) && earlier.showsLoss(index, place, round) && !ledger.hasEnded(index)) {
                     LOG.error(
-                            "Group {} of index [{}] has lost writes. Queries fail until an operator accepts that",
+                            "Group {} of index [{}] has lost writes. It serves nothing until an operator accepts that",
                             group,
                             index.name());
                     ledger = ledger.ending(index);

@@ -219,12 +219,7 @@ final class CutBoard implements Cuts {
     }
 
     private static CutlineException lossIn(IndexInfo index) {
-        return ErrorCode.CUT_UNAVAILABLE.error(
-                "index [",
-                index.name(),
-                "] has lost writes that earlier cuts held, as when an old disk is put back. ",
-                "To go on with what is left, run: cutline admin accept-data-loss ",
-                index.name());
+        return ErrorCode.CUT_UNAVAILABLE.error(index.describeLoss());
     }
 
     private static String shortfall(DatedCut newest, Wanted wanted) {

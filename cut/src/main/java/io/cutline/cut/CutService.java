@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
@@ -78,6 +79,11 @@ public final class CutService implements Cuts {
         this.arrivals = new Arrivals(transport, scheduler, catalog, board, tree);
         this.checkedShards = new CheckedShards(shards, catalog, board);
         this.clock = random.nextLong();
+    }
+
+    /** A {@link LedgerChecks.Reader} for what the assembler posts. */
+    public static Map<UUID, LedgerChecks.Floor> floorsIn(byte[] ledger) {
+        return Ledger.read(ledger).floors();
     }
 
     /** Runs until the scheduler stops. */

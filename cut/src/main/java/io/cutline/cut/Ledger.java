@@ -1,6 +1,8 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.data.Lineage;
+import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
@@ -102,23 +104,27 @@ record Ledger(
         if (newest == null || newest.epoch() != index.epoch() || !isInEpochOf(index)) {
             return false;
         }
-        long[] published = highest.get(index.uuid()).seqNos();
-        Lineage.Mark mark = markOf(index, place);
-        return later.origin(group).filter(origin -> origin.newest().lacks(mark)).isPresent()
-                || IntStream.range(0, group.shardCount())
-                        .anyMatch(i -> newest.seqNos()[i] < published[group.firstShard() + i]);
+        return floorOf(index.uuid())
+                .isMissedBy(place, group, newest.seqNos(), later.origin(group).map(Timeline.Origin::newest));
     }
 
     /** Whether that leader told too little of its lineage for {@link #showsLoss} to judge by. */
     boolean needsWholeLineage(IndexInfo index, int place, Round later) {
         return isInEpochOf(index)
                 && later.origin(index.groups().get(place))
-                        .filter(origin -> origin.abridged() && !origin.newest().reaches(markOf(index, place)))
+                        .filter(origin -> origin.abridged()
+                                && !origin.newest()
+                                        .reaches(floorOf(index.uuid()).markAt(place)))
                         .isPresent();
     }
 
-    private Lineage.Mark markOf(IndexInfo index, int place) {
-        return marks.containsKey(index.uuid()) ? marks.get(index.uuid()).get(place) : Lineage.Mark.NONE;
+    private LedgerChecks.Floor floorOf(UUID index) {
+        Cut.Numbers numbers = highest.get(index);
+        return new LedgerChecks.Floor(numbers.epoch(), numbers.seqNos(), marks.getOrDefault(index, List.of()));
+    }
+
+    Map<UUID, LedgerChecks.Floor> floors() {
+        return highest.keySet().stream().collect(Collectors.toMap(index -> index, this::floorOf));
     }
 
     /** Gives up the index's epoch, since new writes would take the numbers of the lost ones. */

@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -273,6 +274,9 @@ final class CutWorld {
         }
     }
 
+    /** The indices whose losses an assembler has told the metadata of. */
+    final Set<String> notedLosses = new TreeSet<>();
+
     private MetadataBlob metadataBlob(ModelLog<byte[]>.Replica replica) {
         return new MetadataBlob() {
             @Override
@@ -290,6 +294,11 @@ final class CutWorld {
             @Override
             public CompletableFuture<Void> post(long term, byte[] value) {
                 return replica.append(term, value).thenAccept(_ -> {});
+            }
+
+            @Override
+            public void noteLoss(long term, IndexInfo index) {
+                notedLosses.add(index.name());
             }
         };
     }

@@ -76,7 +76,7 @@ public final class Node implements AutoCloseable {
 
     private Node(NodeConfig config) throws IOException {
         this.config = config;
-        cluster = ClusterNode.start(config, meters);
+        cluster = ClusterNode.start(config, CutService::floorsIn, meters);
         cuts = new CutService(
                 cluster.detours(),
                 cutThread,

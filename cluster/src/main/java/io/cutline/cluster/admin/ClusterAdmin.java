@@ -40,7 +40,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -259,11 +258,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                 now -> now.requireIndex(name).groups());
         long surveyedNanos = BootClock.nanoTime();
         IndexInfo index = survey.state().requireIndex(name);
-        RandomGenerator random = new SecureRandom();
-        List<GroupChange> changes = index.groups().stream()
-                .filter(group -> survey.leader(group).isEmpty())
-                .map(group -> new GroupChange(group, whatIsLeft(survey, index, group, random)))
-                .toList();
+        List<GroupChange> changes = new Losses(survey, index, new SecureRandom()).changes();
         List<String> absent = changes.stream()
                 .flatMap(change -> change.from().hosts().stream())
                 .filter(node -> !survey.reports().containsKey(node))
@@ -278,19 +273,11 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         long version = submitPromptly(entry, loss);
         metadata.spread(version).get();
         for (GroupChange change : entry.changes()) {
-            if (change.to().started()) {
+            if (Losses.needsForce(loss.survey(), change)) {
                 force(change.to(), version, loss.survey());
             }
         }
         awaitOpen(entry.index());
-    }
-
-    private static GroupInfo whatIsLeft(Survey survey, IndexInfo index, GroupInfo group, RandomGenerator random) {
-        List<String> survivors = survey.survivors(group);
-        GroupInfo left = survivors.isEmpty()
-                ? InitialPlacement.replacement(survey.state(), index.settings(), group, random)
-                : group.rescuedOn(survivors);
-        return left.excusedIf(group.rescue().excused() || !survivors.containsAll(group.voterHosts()));
     }
 
     /** An override deletes the replicas that it goes on without, so it acts only on a survey that leaves no doubt about any. */

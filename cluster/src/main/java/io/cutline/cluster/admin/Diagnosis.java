@@ -53,6 +53,9 @@ final class Diagnosis {
     }
 
     private void examine(IndexInfo index) {
+        if (index.lostWrites()) {
+            fatal.add(index.describeLoss());
+        }
         int wanted = index.settings().replicas() + 1;
         for (GroupInfo group : index.groups()) {
             examine(
@@ -77,6 +80,12 @@ final class Diagnosis {
         }
         if (state.fences().isFrozen(group.id())) {
             fatal.add(what + ": frozen while accept-data-loss waits for leases to lapse");
+        }
+        if (survey.leader(group)
+                .flatMap(node -> survey.report(group, node))
+                .filter(ReplicaReport::uncleared)
+                .isPresent()) {
+            fatal.add(what + ": the leader has yet to show that it has every write that cuts have held");
         }
         if (group.readers().size() < wanted) {
             lesser.add("%s: %d of %d replicas".formatted(what, group.readers().size(), wanted));

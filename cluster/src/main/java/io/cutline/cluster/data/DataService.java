@@ -8,7 +8,6 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.MemoryPool;
@@ -43,6 +42,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     private final String self;
     private final Catalog catalog;
+    private final LedgerChecks ledger;
     private final RaftHost raftHost;
     private final ShardStore store;
     private final WriteAdmission admission;
@@ -69,6 +69,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     public DataService(
             Transport transport,
             Catalog catalog,
+            LedgerChecks ledger,
             RaftHost raftHost,
             ShardStore store,
             WriteAdmission admission,
@@ -77,6 +78,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             InstantSource wallClock) {
         this.self = transport.self();
         this.catalog = catalog;
+        this.ledger = ledger;
         this.raftHost = raftHost;
         this.store = store;
         this.admission = admission;
@@ -101,26 +103,46 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     public GroupReplica open(IndexInfo index, GroupInfo group, Path folder, Consumer<Throwable> onFailure)
             throws IOException {
         Consumer<Throwable> failed = cause -> onFailure.accept(asReplicaFailure(cause));
-        IndexSettings settings = index.settings();
-        GroupFiles.Opener opener = (shardFolder, shard) -> store.open(
-                shardFolder,
-                new ShardStore.Settings(
-                        index.uuid(), group.firstShard(), shard, settings.maxTermsCount(), index.mapping()),
-                failed::accept);
         Timeline timeline = new Timeline(holds);
-        GroupMachine machine = new GroupMachine(folder, group, opener, timeline, memory);
+        GroupMachine machine = new GroupMachine(folder, group, opener(index, group, failed), timeline, memory);
         try {
             RaftReplica raft =
                     raftHost.open(group.id(), ReplicaFolder.logIn(folder, group), group.members(), machine, failed);
             GroupLeader leader = new GroupLeader(raft, machine, timeline, admission, holds, wallClock);
             GroupReplica replica = new GroupReplica(
-                    index, machine, timeline, raft, leader, failed, closed -> replicas.remove(group.id(), closed));
+                    index,
+                    machine,
+                    timeline,
+                    raft,
+                    leader,
+                    new Clearance(ledger, catalog, index, machine, raft),
+                    failed,
+                    closed -> replicas.remove(group.id(), closed));
             replicas.put(group.id(), replica);
             return replica;
         } catch (IOException | RuntimeException e) {
             machine.close();
             throw e;
         }
+    }
+
+    private GroupFiles.Opener opener(IndexInfo index, GroupInfo group, Consumer<Throwable> failed) {
+        return (folder, shard) -> store.open(
+                folder,
+                new ShardStore.Settings(
+                        index.uuid(),
+                        group.firstShard(),
+                        shard,
+                        index.settings().maxTermsCount(),
+                        index.mapping()),
+                failed::accept);
+    }
+
+    public Salvage salvage(IndexInfo index, GroupInfo group) {
+        // A shard that fails in the background also fails its next call.
+        GroupFiles.Opener opener = opener(index, group, _ -> {});
+        return new Salvage(
+                index, group, opener, folder -> new GroupMachine(folder, group, opener, new Timeline(holds), memory));
     }
 
     private static Throwable asReplicaFailure(Throwable failure) {
@@ -259,7 +281,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         }
         return state.fences().isFrozen(group)
                 ? Optional.of("an operator is giving up some of its replicas")
-                : Optional.empty();
+                : replica.lossIn(state);
     }
 
     /** Close the replicas first. */

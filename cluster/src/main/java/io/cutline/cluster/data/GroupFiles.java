@@ -32,7 +32,25 @@ final class GroupFiles implements AutoCloseable {
             Machine.Position position,
             Mapping mapping,
             long[] seqNos,
-            @Added(tag = 0, skippable = true) Optional<Lineage> lineage) {}
+            @Added(tag = 0, skippable = true) Optional<Lineage> lineage) {
+        static Checkpoint empty(GroupInfo group) {
+            long[] none =
+                    LongStream.generate(() -> -1).limit(group.shardCount()).toArray();
+            return new Checkpoint(Machine.Position.NONE, Mapping.EMPTY, none, Optional.empty());
+        }
+
+        static Optional<Checkpoint> readIn(Path folder) throws IOException {
+            return CheckedFile.read(folder.resolve(CHECKPOINT), Checkpoint.class);
+        }
+
+        void writeIn(Path folder) throws IOException {
+            CheckedFile.write(folder.resolve(CHECKPOINT), Checkpoint.class, this);
+        }
+
+        Lineage knownLineage() {
+            return lineage.orElse(Lineage.unknownThrough(position));
+        }
+    }
 
     interface Opener {
         Shard open(Path folder, int shard) throws IOException;
@@ -60,9 +78,7 @@ final class GroupFiles implements AutoCloseable {
 
     private void open(GroupInfo group, Opener opener) throws IOException {
         Files.createDirectories(folder);
-        long[] none = LongStream.generate(() -> -1).limit(group.shardCount()).toArray();
-        checkpoint = CheckedFile.read(folder.resolve(CHECKPOINT), Checkpoint.class)
-                .orElseGet(() -> new Checkpoint(Machine.Position.NONE, Mapping.EMPTY, none, Optional.empty()));
+        checkpoint = Checkpoint.readIn(folder).orElseGet(() -> Checkpoint.empty(group));
         for (int i = 0; i < group.shardCount(); i++) {
             Path shardFolder = Files.createDirectories(folder.resolve(nameOf(i)));
             shards.add(opener.open(shardFolder, firstShard + i));
@@ -73,7 +89,11 @@ final class GroupFiles implements AutoCloseable {
     }
 
     private String nameOf(int position) {
-        return "shard-" + (firstShard + position);
+        return shardIn(folder, firstShard + position).getFileName().toString();
+    }
+
+    static Path shardIn(Path folder, int shard) {
+        return folder.resolve("shard-" + shard);
     }
 
     List<Shard> shards() {
@@ -107,7 +127,7 @@ final class GroupFiles implements AutoCloseable {
                 IOUtils.fsync(folder, true);
                 IOUtils.fsync(folder.getParent(), true);
             }
-            CheckedFile.write(folder.resolve(CHECKPOINT), Checkpoint.class, reached);
+            reached.writeIn(folder);
             checkpoint = reached;
         });
     }
@@ -117,7 +137,7 @@ final class GroupFiles implements AutoCloseable {
             for (Shard shard : shards) {
                 whileOpen(shard::verify);
             }
-            whileOpen(() -> CheckedFile.read(folder.resolve(CHECKPOINT), Checkpoint.class));
+            whileOpen(() -> Checkpoint.readIn(folder));
         } catch (CorruptIndexException e) {
             throw new CorruptReplicaException(e.getMessage(), e);
         }

@@ -47,12 +47,12 @@ final class GroupMachine implements Machine, AutoCloseable {
     private volatile GroupFiles files;
     private volatile Mapping mapping;
     private Position applied;
-    private Lineage lineage;
+    private volatile Lineage lineage;
 
     GroupMachine(Path folder, GroupInfo group, GroupFiles.Opener opener, Timeline timeline, GroupMemory memory)
             throws IOException {
         this.folder = folder;
-        this.current = folder.resolve("shards");
+        this.current = shardsIn(folder);
         this.replaced = folder.resolve("shards-replaced");
         this.scratch = folder.resolve("scratch");
         this.group = group;
@@ -67,6 +67,10 @@ final class GroupMachine implements Machine, AutoCloseable {
         IOUtils.rm(scratch);
         Files.createDirectories(scratch);
         loadOrGoBack();
+    }
+
+    static Path shardsIn(Path folder) {
+        return folder.resolve("shards");
     }
 
     /** What a snapshot replaced goes only once the snapshot has opened, and so has been checked. Its sender may have rotted. */
@@ -96,7 +100,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         applied = files.checkpoint().position();
         mapping = files.checkpoint().mapping();
         recent.restartAt(applied.index());
-        lineage = files.checkpoint().lineage().orElse(Lineage.unknownThrough(applied));
+        lineage = files.checkpoint().knownLineage();
         timeline.committed(files.seqNos(), lineage);
     }
 
@@ -194,6 +198,10 @@ final class GroupMachine implements Machine, AutoCloseable {
 
     Mapping mapping() {
         return mapping;
+    }
+
+    Lineage lineage() {
+        return lineage;
     }
 
     RecentOutcomes recent() {

@@ -21,6 +21,7 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
     private final Timeline timeline;
     private final RaftReplica raft;
     private final GroupLeader leader;
+    private final Clearance clearance;
     private final Consumer<Throwable> onFailure;
     private final Consumer<GroupReplica> onClose;
 
@@ -30,6 +31,7 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
             Timeline timeline,
             RaftReplica raft,
             GroupLeader leader,
+            Clearance clearance,
             Consumer<Throwable> onFailure,
             Consumer<GroupReplica> onClose) {
         this.index = index;
@@ -37,6 +39,7 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         this.timeline = timeline;
         this.raft = raft;
         this.leader = leader;
+        this.clearance = clearance;
         this.onFailure = onFailure;
         this.onClose = onClose;
     }
@@ -73,12 +76,25 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         }
     }
 
+    @Override
+    public boolean isCleared() {
+        return clearance.isGiven();
+    }
+
+    /** What it has applied. */
+    public Remains remains(boolean everyShard) {
+        return new Remains(machine.lineage().recent(), everyShard);
+    }
+
     GroupCalls.Leading leading() {
-        return leader.leading();
+        return isCleared() ? leader.leading() : new GroupCalls.Leading.No();
     }
 
     CompletableFuture<GroupCalls.Reply> answer(
             GroupCalls.Request request, Function<GroupCalls.Reply, CompletableFuture<GroupCalls.Reply>> lastCheck) {
+        if (!isCleared()) {
+            return CompletableFuture.completedFuture(new GroupCalls.Reply.NotLeader());
+        }
         try {
             return leader.answer(request, lastCheck);
         } catch (UncheckedIOException e) {
@@ -104,6 +120,11 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
                 .map(now -> now.groupOf(machine.group().firstShard()))
                 .filter(now -> now.id().equals(machine.group().id()) && !wasLeftBehindBy(now, self))
                 .isEmpty();
+    }
+
+    /** What a client is told, if its index has lost writes. */
+    Optional<String> lossIn(ClusterState state) {
+        return state.index(index.name()).filter(IndexInfo::lostWrites).map(IndexInfo::describeLoss);
     }
 
     boolean isReadable() {

@@ -72,6 +72,12 @@ final class LeaderCall {
             } else {
                 giveUp("its index was deleted or replaced");
             }
+        } else if (context.catalog()
+                .state()
+                .index(index.name())
+                .filter(IndexInfo::lostWrites)
+                .isPresent()) {
+            giveUp(index.describeLoss());
         } else if (timeLeft().isNegative()) {
             giveUp(lastProblem);
         } else if (operation instanceof GroupCalls.Operation.Apply

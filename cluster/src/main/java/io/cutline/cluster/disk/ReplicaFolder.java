@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 
 /** The files of one replica of a group, and marks beside them. A mark is an empty file, which needs no room and cannot rot. */
@@ -108,6 +109,30 @@ public final class ReplicaFolder {
         return kept;
     }
 
+    /**
+     * Puts a replica that is made from this one in its place, and keeps this one as forgotten. After a crash, calling it again carries on.
+     *
+     * @param done is set on the new replica, when {@code fill} has returned
+     */
+    public void replace(Mark done, IOConsumer<ReplicaFolder> fill) throws IOException {
+        ReplicaFolder draft = new ReplicaFolder(draft(), aside, forgotten, left, trash);
+        if (!draft.has(done)) {
+            discard(draft.path);
+            draft.create();
+            fill.accept(draft);
+            draft.set(done, true);
+        }
+        if (exists()) {
+            keepAsForgotten();
+        }
+        Files.move(draft.path, path, StandardCopyOption.ATOMIC_MOVE);
+        IOUtils.fsync(path.getParent(), true);
+    }
+
+    private Path draft() {
+        return path.resolveSibling(path.getFileName() + ".new");
+    }
+
     /** Whether the group has ever gone on without a replica that it had given to this node. That outlasts the replica's files. */
     public boolean hasLeft() {
         return Files.exists(left);
@@ -127,6 +152,7 @@ public final class ReplicaFolder {
     }
 
     public void delete() throws IOException {
+        discard(draft());
         discard(path);
         discard(aside);
     }

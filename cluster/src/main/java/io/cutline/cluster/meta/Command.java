@@ -181,6 +181,19 @@ public sealed interface Command {
         }
     }
 
+    /** Stops an index that has lost writes, unless that epoch is over. */
+    @Tag(60)
+    record NoteLoss(UUID index, int epoch) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return state.indices().values().stream()
+                    .filter(known -> known.uuid().equals(index) && known.epoch() == epoch)
+                    .findAny()
+                    .map(known -> state.withIndex(known.withLostWrites()))
+                    .orElse(state);
+        }
+    }
+
     /** Makes a user, or changes what is given of one. All but one's own password needs an admin. */
     @Tag(9)
     record PutUser(

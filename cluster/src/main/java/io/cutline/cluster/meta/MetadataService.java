@@ -4,6 +4,7 @@ import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.Replica;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -112,6 +114,27 @@ public final class MetadataService implements MetadataBlob {
     @Override
     public byte[] current() {
         return replica.map(MetadataReplica::metadataBlob).orElseGet(() -> new byte[0]);
+    }
+
+    /** As {@link #current}, with every post that was committed before this call. Fails unless this node leads. */
+    public CompletableFuture<byte[]> confirmed() {
+        MetadataReplica open = replica.orElseThrow(MetadataLeader::deposed);
+        return open.raft()
+                .confirmLeadership(leadingTerm().orElseThrow(MetadataLeader::deposed))
+                .thenApplyAsync(
+                        leads -> {
+                            if (!leads) {
+                                throw MetadataLeader.deposed();
+                            }
+                            return open.metadataBlob();
+                        },
+                        Thread::startVirtualThread);
+    }
+
+    @Override
+    public void noteLoss(long term, IndexInfo index) {
+        Command note = new Command.NoteLoss(index.uuid(), index.epoch());
+        replica.ifPresent(open -> open.submit(term, new MetadataMachine.Request(UUID.randomUUID(), note)));
     }
 
     @Override

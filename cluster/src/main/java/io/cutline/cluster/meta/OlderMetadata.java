@@ -5,6 +5,7 @@ import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.raft.ClosedLog;
 import io.cutline.cluster.raft.CorruptReplicaException;
+import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.GroupInfo;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,8 +23,11 @@ public final class OlderMetadata {
         }
         Path replica = folder.replica(group.get().id()).path();
         try {
-            new ClosedLog(ReplicaFolder.logIn(replica, group.get()), group.get().id())
-                    .forEachSmallEntry(MetadataMachine.Entry.ENCODING::decode);
+            ClosedLog log = new ClosedLog(
+                    ReplicaFolder.logIn(replica, group.get()), group.get().id());
+            long first = log.first().map(Machine.Position::index).orElse(0L);
+            log.replayAfter(
+                    new Machine.Position(0, first - 1), (_, entry) -> MetadataMachine.Entry.ENCODING.decode(entry));
             MetadataMachine.read(replica);
         } catch (CorruptReplicaException damaged) {
             // That is found again when the replica opens, and peers make up for it.

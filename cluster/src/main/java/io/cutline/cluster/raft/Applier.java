@@ -3,13 +3,11 @@ package io.cutline.cluster.raft;
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -18,7 +16,6 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /**
  * Ratis's state machine: puts parts together and hands them to the {@link Machine}. It never throws at Ratis, whose
@@ -29,11 +26,8 @@ final class Applier extends BaseStateMachine {
     private final Supplier<RaftLog> log;
     private final LogCache cache;
     /** Where the earlier parts of an entry are in the log. They are read again, since every group may be halfway through one. */
-    private final List<Long> parts = new ArrayList<>();
+    private final EntryParts<Long> parts = new EntryParts<>(LogEntryProto::getIndex);
 
-    private int entryBytes;
-    private long lastCallId;
-    private boolean expectsMore;
     private boolean halted;
     private volatile long appliedIndex;
     private volatile Machine.Position durable;
@@ -88,24 +82,20 @@ final class Applier extends BaseStateMachine {
 
     /** Gives back the step that tells the submitter, to be run outside the lock. */
     private synchronized Runnable apply(LogEntryProto entry, CompletableFuture<Object> outcome) {
-        StateMachineLogEntryProto part = entry.getStateMachineLogEntry();
-        ByteBuffer header =
-                part.getLogData().substring(0, EntryChunk.HEADER_BYTES).asReadOnlyByteBuffer();
-        if (header.getLong() != entry.getTerm()) {
+        if (!EntryChunk.isOfItsTerm(entry)) {
             return () -> outcome.completeExceptionally(new NotAppended(ErrorCode.UNAVAILABLE, "the term has changed"));
         }
-        int flags = header.get();
-        if (!collect(entry, flags) || halted || entry.getIndex() <= appliedIndex) {
+        if (!parts.add(entry) || halted || entry.getIndex() <= appliedIndex) {
             return () -> {};
         }
         try {
             wiring.folder().markApplied(entry.getIndex(), log.get().getLastCommittedIndex());
-            Object result = (flags & EntryChunk.MARKER) != 0
+            Object result = EntryChunk.has(entry, EntryChunk.MARKER)
                     ? Long.valueOf(entry.getIndex())
                     : wiring.machine()
                             .apply(
                                     new Machine.Position(entry.getTerm(), entry.getIndex()),
-                                    entryBytes,
+                                    parts.bytes(),
                                     () -> join(entry));
             return () -> outcome.complete(result);
         } catch (Throwable failure) {
@@ -114,40 +104,14 @@ final class Applier extends BaseStateMachine {
         }
     }
 
-    /** True once an entry is whole. Its parts have consecutive call ids, and one that was cut short is dropped. */
-    private boolean collect(LogEntryProto entry, int flags) {
-        long callId = entry.getStateMachineLogEntry().getCallId();
-        boolean first = (flags & EntryChunk.FIRST) != 0;
-        boolean follows = !first && expectsMore && callId == lastCallId + 1;
-        expectsMore = false;
-        if (!follows) {
-            parts.clear();
-            entryBytes = 0;
-        }
-        if (!first && !follows) {
-            return false;
-        }
-        lastCallId = callId;
-        entryBytes += bodyOf(entry).size();
-        expectsMore = (flags & EntryChunk.LAST) == 0;
-        if (expectsMore) {
-            parts.add(entry.getIndex());
-        }
-        return !expectsMore;
-    }
-
     private byte[] join(LogEntryProto last) throws IOException {
-        ByteBuffer whole = ByteBuffer.allocate(entryBytes);
-        for (long index : parts) {
-            bodyOf(log.get().get(index)).copyTo(whole);
+        ByteBuffer whole = ByteBuffer.allocate(parts.bytes());
+        for (long index : parts.earlier()) {
+            EntryChunk.bodyOf(log.get().get(index)).copyTo(whole);
             cache.trimBefore(index);
         }
-        bodyOf(last).copyTo(whole);
+        EntryChunk.bodyOf(last).copyTo(whole);
         return whole.array();
-    }
-
-    private static ByteString bodyOf(LogEntryProto part) {
-        return part.getStateMachineLogEntry().getLogData().substring(EntryChunk.HEADER_BYTES);
     }
 
     @Override

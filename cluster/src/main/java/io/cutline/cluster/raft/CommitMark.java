@@ -7,13 +7,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.apache.lucene.util.IOUtils;
 
 /**
  * How far a replica's log is known to have been synced and committed. That tells a damaged log from one whose unsynced end was torn.
  *
  * <p>It may err low, and never high. So it is written in place, and where peers make up for a log that is cut short it is not synced:
- * a power cut leaves an older mark, or none.
+ * a power cut leaves an older mark.
  */
 public final class CommitMark {
     public static final long NONE = -1;
@@ -24,6 +23,7 @@ public final class CommitMark {
     private final Path file;
     private volatile long index = NONE;
     private long syncedIndex = NONE;
+    private boolean found;
 
     CommitMark(Path log) {
         this.file = log.resolve("committed");
@@ -42,8 +42,22 @@ public final class CommitMark {
 
     void load() throws IOException {
         ByteBuffer bytes = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
-        boolean sound = bytes.remaining() == BYTES && bytes.getLong(0) == ~bytes.getLong(Long.BYTES);
-        index = sound ? bytes.getLong(0) : NONE;
+        found = bytes.remaining() == BYTES && bytes.getLong(0) == ~bytes.getLong(Long.BYTES);
+        index = found ? bytes.getLong(0) : NONE;
+    }
+
+    /** Whether {@link #load} found a sound file. */
+    boolean wasFound() {
+        return found;
+    }
+
+    /** Puts the file on the disk for good, so that only damage can leave a log without one. */
+    void establish() throws IOException {
+        CheckedFile.replace(file, encode(index));
+    }
+
+    private static byte[] encode(long index) {
+        return ByteBuffer.allocate(BYTES).putLong(index).putLong(~index).array();
     }
 
     long index() {
@@ -55,10 +69,7 @@ public final class CommitMark {
         if (committed > index) {
             // Not a channel, which an interrupt would close.
             try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
-                out.write(ByteBuffer.allocate(BYTES)
-                        .putLong(committed)
-                        .putLong(~committed)
-                        .array());
+                out.write(encode(committed));
             }
             index = committed;
         }
@@ -70,9 +81,6 @@ public final class CommitMark {
             raise(committed);
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
                 channel.force(false);
-            }
-            if (syncedIndex == NONE) {
-                IOUtils.fsync(file.getParent(), true);
             }
             syncedIndex = committed;
         }

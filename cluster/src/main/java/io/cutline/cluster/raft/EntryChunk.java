@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -41,6 +42,28 @@ record EntryChunk(ByteString content, CompletableFuture<Object> outcome) impleme
         ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + body.remaining());
         content.putLong(term).put((byte) flags).put(body);
         return new EntryChunk(UnsafeByteOperations.unsafeWrap(content.array()), outcome);
+    }
+
+    /** Whether a logged entry is a chunk, and was appended in the term that it was meant for. Any other is void. */
+    static boolean isOfItsTerm(LogEntryProto entry) {
+        return entry.hasStateMachineLogEntry()
+                && contentOf(entry)
+                                .substring(0, Long.BYTES)
+                                .asReadOnlyByteBuffer()
+                                .getLong()
+                        == entry.getTerm();
+    }
+
+    static boolean has(LogEntryProto chunk, int flag) {
+        return (contentOf(chunk).byteAt(Long.BYTES) & flag) != 0;
+    }
+
+    static ByteString bodyOf(LogEntryProto chunk) {
+        return contentOf(chunk).substring(HEADER_BYTES);
+    }
+
+    private static ByteString contentOf(LogEntryProto chunk) {
+        return chunk.getStateMachineLogEntry().getLogData();
     }
 
     @Override

@@ -123,6 +123,7 @@ final class LogFolder {
         everTrusted = Files.exists(trustFile);
         commitMark.load();
         List<Machine.Position> entries = readLog(durable);
+        establishMark();
         if (!entries.isEmpty() && entries.getFirst().index() <= durable.index() && !entries.contains(durable)) {
             // An installed snapshot has overtaken this log. Newest first, so that a crash here leaves the same case.
             for (LogSegment segment : segments().reversed()) {
@@ -138,6 +139,17 @@ final class LogFolder {
         forgetSyncedNames();
     }
 
+    /** The file of voters is given this build's format only after that, and so says that there must be a mark. */
+    private void establishMark() throws IOException {
+        boolean older = Files.exists(votersFile) && !CheckedFile.isCurrent(votersFile);
+        if (older || !commitMark.wasFound()) {
+            commitMark.establish();
+        }
+        if (older) {
+            writeConfiguration(configuration().orElseThrow());
+        }
+    }
+
     /** A run may give a new file the name of one that was deleted before it began. */
     private synchronized void forgetSyncedNames() {
         syncedNames = new String[0];
@@ -149,7 +161,16 @@ final class LogFolder {
             throw corrupt("the file with the term and the vote is missing");
         }
         Files.deleteIfExists(trustFile);
-        writeTerm(0);
+        begin(0);
+    }
+
+    /** Makes an empty log. */
+    void begin(long term) throws IOException {
+        Files.createDirectories(current);
+        // One that has outlived the log shows what was lost.
+        commitMark.load();
+        commitMark.establish();
+        writeTerm(term);
         for (Path folder :
                 List.of(current.getParent(), root, root.toAbsolutePath().getParent())) {
             IOUtils.fsync(folder, true);
@@ -203,6 +224,14 @@ final class LogFolder {
         // has any.
         if (tail.filter(LogSegment.Contents::rotten).isPresent() && loneVoter) {
             throw corrupt(segments.getLast().file() + " is damaged, and not torn, after entry " + end);
+        }
+        if (loneVoter && !commitMark.wasFound()) {
+            if (tail.filter(LogSegment.Contents::damaged).isPresent()) {
+                throw corrupt("it has a flaw after entry " + end + ", and no mark of how far it was committed");
+            }
+            if (CheckedFile.isCurrent(votersFile)) {
+                throw corrupt("it has lost the mark of how far it was committed");
+            }
         }
         for (LogSegment spare : segments.subList(0, firstKept)) {
             LOG.warn("Deleting {}: nothing needs it, and the log has a gap or a flaw there or later", spare.file());

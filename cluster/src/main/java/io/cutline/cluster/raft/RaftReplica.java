@@ -14,6 +14,14 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
      */
     long TERMS_SKIPPED_BY_FORCE = 1_000_000;
 
+    /**
+     * The least term in which a group serves in that epoch of its index. A lost write's number is used again, and a condition on its
+     * version must not be met by the write that takes it.
+     */
+    static long firstTermOf(int epoch) {
+        return epoch * TERMS_SKIPPED_BY_FORCE;
+    }
+
     enum Role {
         /** Started, and not yet known to hold what it once promised. It neither votes nor answers. */
         @Tag(0)
@@ -95,6 +103,9 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
      * {@code seen}, for the call may be of any age, and what was acknowledged since is no part of the loss.
      */
     CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm, Optional<Sighting> seen);
+
+    /** Moves on to this term, if it is higher. An ordinary election follows, so nothing is lost. */
+    CompletableFuture<Void> skipToTerm(long term);
 
     /** Stops taking part, and leaves the files. The machine is not called afterwards. */
     @Override

@@ -263,6 +263,16 @@ final class RatisReplica implements RaftReplica, LogView {
         });
     }
 
+    @Override
+    public CompletableFuture<Void> skipToTerm(long term) {
+        return inbox.handle(() -> {
+            if (term() < term) {
+                restart(() -> folder().writeTerm(term));
+            }
+            return null;
+        });
+    }
+
     /** A leader that has lost its quorum still appends, so the log's length alone shows nothing. */
     private boolean mayHaveGoneOnSince(Sighting seen) {
         Status now = status();

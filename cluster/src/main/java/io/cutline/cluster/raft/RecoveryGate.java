@@ -255,9 +255,7 @@ final class RecoveryGate {
         }
         // If the winner loses its disk and gets it back later, no other log may have used its term meanwhile.
         log.storePromise(term);
-        if (report.trusted()) {
-            log.noteRecoveryElection();
-        }
+        log.noteRecoveryElection();
         doubt();
         return Optional.of(new Promise(nonce, last));
     }

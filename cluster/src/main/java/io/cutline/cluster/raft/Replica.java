@@ -12,6 +12,11 @@ public interface Replica extends AutoCloseable {
     /** Whether it would soon refuse writes, if it led, for want of disk space. */
     boolean isShortOfSpace();
 
+    /** Whether it would serve, if it led. Never waits, and sets any check going that it still needs. */
+    default boolean isCleared() {
+        return true;
+    }
+
     /** Reads its files against their checksums. Slow. Damage is a {@link CorruptReplicaException}. */
     void verify() throws IOException;
 

@@ -1,7 +1,10 @@
 package io.cutline.cluster.recovery;
 
+import io.cutline.cluster.data.GroupReplica;
+import io.cutline.cluster.data.Remains;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
+import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.raft.CommitMark;
 import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.LostEntriesException;
@@ -42,6 +45,10 @@ final class ManagedReplica {
     private volatile boolean admitted;
     private volatile boolean wasAssigned;
     private volatile String trouble = "";
+    /** Of files that are damaged, or ahead of their group. */
+    private volatile Optional<Remains> remains = Optional.empty();
+
+    private CompletableFuture<?> toldOfLoss = CompletableFuture.completedFuture(null);
     private Duration backoff = LOOK_EVERY;
 
     private ManagedReplica(UUID id, ReplicaFolder folder, ReplicaManager.Context context) {
@@ -144,11 +151,15 @@ final class ManagedReplica {
     private void keep(ReplicaAssignment assignment) throws InterruptedException {
         long start = System.nanoTime();
         try {
+            if (awaitsSalvage(assignment.group())) {
+                salvage(assignment);
+            }
             if (!awaitsOperator(assignment) && prepare(assignment.group())) {
                 try (OpenReplica replica = open(assignment)) {
                     open = Optional.of(replica);
                     damaged = false;
                     trouble = "";
+                    remains = Optional.empty();
                     tend(replica);
                 } catch (LostEntriesException e) {
                     markAhead();
@@ -160,8 +171,43 @@ final class ManagedReplica {
         } catch (IOException | RuntimeException e) {
             boolean ranWell = System.nanoTime() - start > LONGEST_BACKOFF.toNanos();
             backoff = ranWell ? LOOK_EVERY : Collections.min(List.of(backoff.multipliedBy(2), LONGEST_BACKOFF));
+            if (e instanceof CorruptReplicaException) {
+                assess(assignment);
+            }
             noteFailure(e);
         }
+    }
+
+    /** Comes before the replica's trouble is told, for an override waits only until then. */
+    private void assess(ReplicaAssignment assignment) {
+        try {
+            if (remains.isEmpty()
+                    && folder.has(Mark.WHOLE)
+                    && assignment.salvage().isPresent()) {
+                remains = Optional.of(assignment.salvage().get().assess(folder.path()));
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot tell what is left of the replica of group {}", id, e);
+        }
+    }
+
+    private boolean awaitsSalvage(GroupInfo group) {
+        return group.rescue().salvaged()
+                && group.members().equals(List.of(context.self()))
+                && !folder.has(Mark.begunAfter(group.rescue().number()));
+    }
+
+    private void salvage(ReplicaAssignment assignment) throws IOException {
+        LOG.warn("Group {} goes on from what is sound of this node's replica. Its files are kept in forgotten/", id);
+        folder.replace(Mark.begunAfter(assignment.group().rescue().number()), draft -> {
+            if (!folder.has(Mark.WHOLE)) {
+                throw new IOException("the files that the group was to go on from are gone");
+            }
+            assignment.salvage().orElseThrow().copy(folder.path(), draft.path(), context.self());
+            draft.set(Mark.WHOLE, true);
+        });
+        whole = true;
+        damaged = false;
     }
 
     private void noteFailure(Throwable failure) {
@@ -185,16 +231,26 @@ final class ManagedReplica {
         boolean waits = assignment.epoch().stream().anyMatch(epoch -> folder.has(Mark.aheadIn(epoch)))
                 && !predatesRescue(assignment.group());
         if (waits) {
+            assess(assignment);
+            tellOfLoss(assignment.epoch().orElseThrow());
             whole = false;
             trouble = "it holds writes that its group has lost, and keeps them until `cutline admin accept-data-loss`";
         }
         return waits;
     }
 
+    private void tellOfLoss(int epoch) {
+        context.metadata().state().indices().values().stream()
+                .filter(index -> !index.lostWrites() && toldOfLoss.isDone())
+                .filter(index -> index.groups().stream().map(GroupInfo::id).anyMatch(id::equals))
+                .forEach(index -> toldOfLoss = context.metadata().submit(new Command.NoteLoss(index.uuid(), epoch)));
+    }
+
     /** Makes the folder fit to be opened, or says that it is not. An empty replica of a started group needs peers to learn from. */
     private boolean prepare(GroupInfo group) throws IOException, InterruptedException {
         boolean outdated = folder.exists() && (isOutgrown(group) || predatesRescue(group) || folder.has(Mark.AHEAD));
         whole = whole && !outdated;
+        remains = remains.filter(_ -> !outdated);
         // Only a group that has started is moved. A peer that was away meanwhile has a blank, which passes for intact.
         if (!group.started() && !whole && folder.hasLeft()) {
             trouble =
@@ -306,7 +362,7 @@ final class ManagedReplica {
         while (orders.current() instanceof ReplicaCommands.Keep(ReplicaAssignment assignment)) {
             GroupInfo group = assignment.group();
             boolean logIsAlone = replica.raft().status().members().equals(self);
-            if (predatesRescue(group) || (logIsAlone && isOutgrown(group))) {
+            if (predatesRescue(group) || awaitsSalvage(group) || (logIsAlone && isOutgrown(group))) {
                 return;
             }
             replica.throwIfFailed();
@@ -333,7 +389,7 @@ final class ManagedReplica {
                 }
             }
             if (!retire.isDone()) {
-                reconfigurer.act(group);
+                reconfigurer.act(group, assignment.epoch().orElse(0));
             } else if (!retired.isDone()) {
                 reconfigurer.stepDown(group);
                 retired.complete(null);
@@ -365,7 +421,19 @@ final class ManagedReplica {
     CompletableFuture<ReplicaReport> report() {
         return open.map(replica -> replica.report().thenApply(Optional::of))
                 .orElse(CompletableFuture.completedFuture(Optional.empty()))
-                .thenApply(running -> new ReplicaReport(whole && !damaged, running, retire.isDone(), trouble));
+                .thenApply(running -> new ReplicaReport(
+                        whole && !damaged,
+                        running,
+                        retire.isDone(),
+                        trouble,
+                        remains(),
+                        open.filter(replica -> !replica.replica().isCleared()).isPresent()));
+    }
+
+    private Optional<Remains> remains() {
+        return whole && open.map(OpenReplica::replica).orElse(null) instanceof GroupReplica replica
+                ? Optional.of(replica.remains(!damaged))
+                : remains;
     }
 
     CompletableFuture<Void> force(List<String> survivors, long leastTerm, Optional<RaftReplica.Sighting> seen) {

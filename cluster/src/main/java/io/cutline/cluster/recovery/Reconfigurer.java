@@ -46,7 +46,9 @@ final class Reconfigurer {
     }
 
     /** Takes one step, if this replica leads. A step that fails is taken again later, if it is still needed. */
-    void act(GroupInfo group) throws InterruptedException {
+    void act(GroupInfo group, int epoch) throws InterruptedException {
+        // Asked of a follower too, which is then ready when it comes to lead.
+        boolean cleared = replica.replica().isCleared();
         RaftReplica.Status status = raft.status();
         try {
             if (status.role() != RaftReplica.Role.LEADER) {
@@ -54,6 +56,11 @@ final class Reconfigurer {
             } else if (!lastChange.isDone()) {
                 // A change toward a target that was given up cannot be called back, and may yet alter the voters.
                 orders.rest(AFTER_FAILURE);
+            } else if (status.term() < RaftReplica.firstTermOf(epoch)) {
+                orders.await(raft.skipToTerm(RaftReplica.firstTermOf(epoch)), group);
+            } else if (!cleared) {
+                // It may lack writes, and a move would delete the replicas that have them.
+                postponeTransfer(Peer.SETTLING);
             } else if (!group.started()) {
                 settle(group, group.settledOn(group.target()));
             } else if (group.moving() || !Set.copyOf(status.members()).equals(Set.copyOf(group.target()))) {

@@ -1,9 +1,11 @@
 package io.cutline.cluster.recovery;
 
+import io.cutline.cluster.data.Salvage;
 import io.cutline.cluster.raft.Replica;
 import io.cutline.cluster.state.GroupInfo;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 
@@ -11,8 +13,9 @@ import java.util.function.Consumer;
  * A replica that this node should have, and how to open it.
  *
  * @param epoch that of its index, which rises when an operator accepts a loss. The metadata has none
+ * @param salvage likewise only for an index
  */
-public record ReplicaAssignment(GroupInfo group, OptionalInt epoch, Opener opener) {
+public record ReplicaAssignment(GroupInfo group, OptionalInt epoch, Optional<Salvage> salvage, Opener opener) {
     public interface Opener {
         /** Opens the replica in a folder, empty if the folder is. Damage, thrown or told later, is a CorruptReplicaException. */
         Replica open(Path folder, GroupInfo group, Consumer<Throwable> onFailure) throws IOException;

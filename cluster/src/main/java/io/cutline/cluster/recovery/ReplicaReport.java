@@ -1,5 +1,6 @@
 package io.cutline.cluster.recovery;
 
+import io.cutline.cluster.data.Remains;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.wire.Added;
 import java.util.Optional;
@@ -11,8 +12,20 @@ import java.util.Optional;
  * @param running absent unless it is open
  * @param stopping its node is shutting down
  * @param trouble why it last failed, or nothing
+ * @param remains what an index's group would keep if it went on from this replica alone
+ * @param uncleared it is open, and would not serve if it led
  */
-public record ReplicaReport(boolean intact, Optional<Running> running, boolean stopping, String trouble) {
+public record ReplicaReport(
+        boolean intact,
+        Optional<Running> running,
+        boolean stopping,
+        String trouble,
+        @Added(tag = 10) Optional<Remains> remains,
+        @Added(tag = 11) boolean uncleared) {
+    public ReplicaReport(boolean intact, Optional<Running> running, boolean stopping, String trouble) {
+        this(intact, running, stopping, trouble, Optional.empty(), false);
+    }
+
     /**
      * An open replica.
      *

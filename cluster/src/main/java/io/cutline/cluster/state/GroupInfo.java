@@ -37,13 +37,15 @@ public record GroupInfo(
      * @param number rises with each, from 1 on
      * @param excused an accepted loss left the group one member, and it has had no second since
      * @param returnsToOne how often the metadata has since gone back to one voter, with nothing lost
+     * @param salvaged the one survivor is to make a replica of what can be kept of its files
      */
     public record Rescue(
             int number,
             List<String> survivors,
             @Added(tag = 0) boolean excused,
-            @Added(tag = 1) int returnsToOne) {
-        public static final Rescue NONE = new Rescue(0, List.of(), false, 0);
+            @Added(tag = 1) int returnsToOne,
+            @Added(tag = 10) boolean salvaged) {
+        public static final Rescue NONE = new Rescue(0, List.of(), false, 0, false);
 
         private static final Comparator<Rescue> BY_AGE =
                 Comparator.comparingInt(Rescue::number).thenComparingInt(Rescue::returnsToOne);
@@ -147,7 +149,7 @@ public record GroupInfo(
     public GroupInfo arrived() {
         int returns = rescue.returnsToOne() + (shardCount == 0 && isShrinkingToOne() ? 1 : 0);
         return settledOn(target)
-                .with(new Rescue(rescue.number(), rescue.survivors(), false, returns))
+                .with(new Rescue(rescue.number(), rescue.survivors(), false, returns, false))
                 .excusedIf(rescue.excused());
     }
 
@@ -165,8 +167,12 @@ public record GroupInfo(
 
     /** If this group has one member, says whether an operator has chosen to go on with it alone. */
     public GroupInfo excusedIf(boolean chosen) {
-        return with(
-                new Rescue(rescue.number(), rescue.survivors(), chosen && members.size() == 1, rescue.returnsToOne()));
+        return with(new Rescue(
+                rescue.number(),
+                rescue.survivors(),
+                chosen && members.size() == 1,
+                rescue.returnsToOne(),
+                rescue.salvaged()));
     }
 
     private GroupInfo with(Rescue marked) {
@@ -188,7 +194,12 @@ public record GroupInfo(
                 List.of(),
                 Learners.NONE,
                 true,
-                new Rescue(number, survivors, false, 0));
+                new Rescue(number, survivors, false, 0, false));
+    }
+
+    public GroupInfo salvagedOn(String node) {
+        GroupInfo rescued = rescuedOn(List.of(node));
+        return rescued.with(new Rescue(rescued.rescue.number(), rescued.members, false, 0, true));
     }
 
     public GroupInfo movingTo(List<String> nodes) {

@@ -3,6 +3,7 @@ package io.cutline.cluster.state;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Added;
 import java.util.List;
 import java.util.UUID;
 import org.apache.lucene.util.BytesRef;
@@ -14,6 +15,7 @@ import org.apache.lucene.util.StringHelper;
  * @param uuid new each time that the name is created
  * @param epoch rises when an operator accepts a loss of writes, after which sequence numbers may be used again
  * @param open false until every group has elected a leader. Only an open index takes writes
+ * @param lostWrites whether it is known to have lost writes in this epoch, and so serves nothing
  */
 public record IndexInfo(
         String name,
@@ -22,7 +24,19 @@ public record IndexInfo(
         boolean open,
         IndexSettings settings,
         Mapping mapping,
-        List<GroupInfo> groups) {
+        List<GroupInfo> groups,
+        @Added(tag = 10) boolean lostWrites) {
+    public IndexInfo(
+            String name,
+            UUID uuid,
+            int epoch,
+            boolean open,
+            IndexSettings settings,
+            Mapping mapping,
+            List<GroupInfo> groups) {
+        this(name, uuid, epoch, open, settings, mapping, groups, false);
+    }
+
     /** The shard that holds a document. This is part of the format on disk. */
     public static int shardOf(String id, int shards) {
         return Math.floorMod(StringHelper.murmurhash3_x86_32(new BytesRef(id), 0), shards);
@@ -38,16 +52,32 @@ public record IndexInfo(
     }
 
     public IndexInfo withMapping(Mapping newer) {
-        return new IndexInfo(name, uuid, epoch, open, settings, newer, groups);
+        return new IndexInfo(name, uuid, epoch, open, settings, newer, groups, lostWrites);
     }
 
     public IndexInfo withSettings(IndexSettings newer) {
-        return new IndexInfo(name, uuid, epoch, open, newer, mapping, groups);
+        return new IndexInfo(name, uuid, epoch, open, newer, mapping, groups, lostWrites);
     }
 
     public IndexInfo withGroups(List<GroupInfo> changed) {
         return new IndexInfo(
-                name, uuid, epoch, changed.stream().allMatch(GroupInfo::started), settings, mapping, changed);
+                name,
+                uuid,
+                epoch,
+                changed.stream().allMatch(GroupInfo::started),
+                settings,
+                mapping,
+                changed,
+                lostWrites);
+    }
+
+    public IndexInfo withLostWrites() {
+        return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, true);
+    }
+
+    public String describeLoss() {
+        return "index [" + name + "] has lost writes, as when an old disk is put back. "
+                + "To go on with what is left, run: cutline admin accept-data-loss " + name;
     }
 
     public IndexInfo inNextEpoch() {

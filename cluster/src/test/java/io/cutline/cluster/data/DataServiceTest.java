@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
@@ -93,6 +94,7 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
+                        emptyLedger(transport),
                         raft,
                         store,
                         new WriteAdmission(folder),
@@ -127,6 +129,7 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
+                        emptyLedger(transport),
                         raft,
                         new ListStore(() -> {}),
                         new WriteAdmission(folder),
@@ -188,6 +191,7 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
+                        emptyLedger(transport),
                         raft,
                         store,
                         new WriteAdmission(folder, writes),
@@ -237,6 +241,7 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
+                        emptyLedger(transport),
                         raft,
                         new ListStore(commits::arriveAndAwaitAdvance),
                         new WriteAdmission(folder),
@@ -263,6 +268,7 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
+                        emptyLedger(transport),
                         null,
                         null,
                         new WriteAdmission(folder),
@@ -271,6 +277,11 @@ class DataServiceTest {
                         InstantSource.system())) {
             await().atMost(Duration.ofSeconds(60)).until(() -> data.room().diskBytes() > 0);
         }
+    }
+
+    private LedgerChecks emptyLedger(NettyTransport transport) {
+        return new LedgerChecks(transport, catalog, () -> Optional.of(transport.self()))
+                .serving(() -> CompletableFuture.completedFuture(new byte[0]), _ -> Map.of());
     }
 
     private static void applyAnEntry(GroupReplica replica, GroupInfo group) {

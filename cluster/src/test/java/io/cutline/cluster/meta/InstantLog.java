@@ -82,6 +82,11 @@ final class InstantLog implements RaftHost, RaftReplica {
     }
 
     @Override
+    public CompletableFuture<Void> skipToTerm(long term) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm, Optional<Sighting> seen) {
         return new CompletableFuture<>();
     }

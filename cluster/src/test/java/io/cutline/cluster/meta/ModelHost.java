@@ -86,6 +86,11 @@ final class ModelHost implements RaftHost, RaftReplica {
     }
 
     @Override
+    public CompletableFuture<Void> skipToTerm(long term) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm, Optional<Sighting> seen) {
         return new CompletableFuture<>();
     }

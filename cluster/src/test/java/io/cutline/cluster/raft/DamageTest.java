@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutline.cluster.raft.RaftReplica.Role;
 import io.cutline.cluster.raft.TestGroup.Node;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -30,6 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Errors from the disk and the machine, and files that are not as they were left. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -184,13 +188,14 @@ class DamageTest {
         }
     }
 
-    /** A folder of an older build has none. */
     @Test
-    void withoutItsMarkALoneVoterStillTellsRotFromATear() throws IOException {
+    void pastItsMarkALoneVoterStillTellsRotFromATear() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a")) {
+            Path mark = group.log("a").root().resolve("committed");
+            byte[] firstMark = Files.readAllBytes(mark);
             group.write(5, 1000);
             group.stop("a");
-            Files.delete(group.log("a").root().resolve("committed"));
+            Files.write(mark, firstMark);
             LogSegment tail = group.log("a").segments().getLast();
             byte[] sound = Files.readAllBytes(tail.file());
             group.backUp("a");
@@ -223,23 +228,51 @@ class DamageTest {
         }
     }
 
-    /** What is left of bug 5. These are the very files that a power cut could leave to an older build, with nothing acknowledged. */
-    @Test
-    void expectedToFailWithoutItsMarkALoneVoterTakesAZeroedLastSectorForATear() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withoutItsMarkALoneVoterTakesNoFlawForATear(boolean ofOlderBuild) throws IOException {
         try (TestGroup group = new TestGroup(folder, "a")) {
             group.write(5, 1000);
-            List<String> acknowledged = group.node("a").machine.entries();
             group.stop("a");
+            if (ofOlderBuild) {
+                giveFormat4(group);
+            }
             Files.delete(group.log("a").root().resolve("committed"));
             Path tail = group.log("a").segments().getLast().file();
             byte[] bytes = Files.readAllBytes(tail);
             Arrays.fill(bytes, bytes.length - 512, bytes.length, (byte) 0);
             Files.write(tail, bytes);
-
-            group.start("a");
-            group.write(1, 10);
-            assertThat(group.node("a").machine.entries()).doesNotContain(acknowledged.getLast());
+            group.backUp("a");
+            assertCorrupt(group, "and no mark");
         }
+    }
+
+    @Test
+    void onlyALoneLogOfAnOlderBuildMayLackItsMarkAndOnlyOnce() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.write(5, 1000);
+            group.stop("a");
+            Path mark = group.log("a").root().resolve("committed");
+            giveFormat4(group);
+            Files.delete(mark);
+            group.log("a").prepare(Machine.Position.NONE);
+
+            group.backUp("a");
+            Files.delete(mark);
+            assertCorrupt(group, "has lost the mark");
+            flip(mark, 3);
+            assertCorrupt(group, "has lost the mark");
+            group.start("a");
+            group.assertWhole();
+        }
+    }
+
+    private static void giveFormat4(TestGroup group) throws IOException {
+        Path voters = group.log("a").root().resolve("voters");
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(voters)).putInt(Integer.BYTES, 4);
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.position(Integer.BYTES));
+        Files.write(voters, bytes.putInt(0, (int) crc.getValue()).array());
     }
 
     /** As Ratis closes a file, it ignores a sync that fails. That is harmless only while it has synced every entry before. */

@@ -1,0 +1,126 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.rpc.BootClock;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Fetches what the cuts have held, from the metadata's leader, for this node's replicas to be checked against. An old disk looks sound to an only
+ * replica, and so do two to a group of three. One call serves every replica that is waiting. Thread-safe.
+ */
+public final class LedgerChecks {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final long GAP_NANOS = Duration.ofMillis(20).toNanos();
+
+    /** The leader may have changed, or a way round a broken link been found. A slow answer to the earlier call still counts. */
+    private static final long ASK_AGAIN_NANOS = Duration.ofMillis(500).toNanos();
+
+    /**
+     * What the last cut of an index held.
+     *
+     * @param seqNos for each shard
+     * @param marks for each group in turn, or none
+     */
+    public record Floor(int epoch, long[] seqNos, List<Lineage.Mark> marks) {
+        /** Whether a group in that state has all of this. An epoch that is over binds nobody, and a later one is beyond judging. */
+        boolean isMetBy(IndexInfo index, GroupInfo group, long[] groupSeqNos, Lineage lineage) {
+            if (epoch != index.epoch()) {
+                return epoch < index.epoch();
+            }
+            return !isMissedBy(index.groups().indexOf(group), group, groupSeqNos, Optional.of(lineage));
+        }
+
+        /** Whether the group at that place lacks a write. New writes can hide that from its numbers, but not from its lineage. */
+        public boolean isMissedBy(int place, GroupInfo group, long[] groupSeqNos, Optional<Lineage> lineage) {
+            return lineage.filter(held -> held.lacks(markAt(place))).isPresent()
+                    || IntStream.range(0, group.shardCount())
+                            .anyMatch(i -> groupSeqNos[i] < seqNos[group.firstShard() + i]);
+        }
+
+        public Lineage.Mark markAt(int place) {
+            return marks.isEmpty() ? Lineage.Mark.NONE : marks.get(place);
+        }
+    }
+
+    /** Only the layer that keeps the ledger in the metadata's log can read it. */
+    public interface Reader {
+        /** By index. */
+        Map<UUID, Floor> floorsIn(byte[] ledger);
+    }
+
+    record Question(Set<UUID> indices) {}
+
+    record Answer(Map<UUID, Floor> floors) {}
+
+    /** The ledger as it was at some time after {@code askedNanos}. */
+    record Heard(long askedNanos, Map<UUID, Floor> floors) {}
+
+    private static final Rpc<Question, Answer> FLOORS =
+            Rpc.of("group.floors", Rpc.Lane.CONTROL, Question.class, Answer.class);
+
+    private final Transport transport;
+    private final Catalog catalog;
+    private final Supplier<Optional<String>> metadataLeader;
+    private volatile Optional<Heard> heard = Optional.empty();
+    private CompletableFuture<?> call = CompletableFuture.completedFuture(null);
+    private long askedNanos = BootClock.nanoTime() - GAP_NANOS;
+
+    public LedgerChecks(Transport transport, Catalog catalog, Supplier<Optional<String>> metadataLeader) {
+        this.transport = transport;
+        this.catalog = catalog;
+        this.metadataLeader = metadataLeader;
+    }
+
+    /** @param ledger gives every post that was committed before the call, or fails */
+    public LedgerChecks serving(Supplier<CompletableFuture<byte[]>> ledger, Reader reader) {
+        transport.serve(
+                FLOORS,
+                (_, question) -> ledger.get().thenApply(bytes -> {
+                    Map<UUID, Floor> floors = new HashMap<>(reader.floorsIn(bytes));
+                    floors.keySet().retainAll(question.indices());
+                    return new Answer(floors);
+                }));
+        return this;
+    }
+
+    Optional<Heard> newest() {
+        return heard;
+    }
+
+    /** Called again and again by whoever needs a newer answer. Never waits. */
+    synchronized void ask() {
+        long now = BootClock.nanoTime();
+        Optional<String> leader = metadataLeader.get();
+        if (leader.isEmpty() || now - askedNanos < (call.isDone() ? GAP_NANOS : ASK_AGAIN_NANOS)) {
+            return;
+        }
+        askedNanos = now;
+        Set<UUID> indices = catalog.state().indices().values().stream()
+                .filter(index -> !index.groupsOn(transport.self()).isEmpty())
+                .map(IndexInfo::uuid)
+                .collect(Collectors.toSet());
+        call = transport
+                .call(leader.get(), FLOORS, new Question(indices), TIMEOUT)
+                .thenAccept(answer -> hear(new Heard(now, answer.floors())));
+    }
+
+    private synchronized void hear(Heard answer) {
+        if (heard.filter(other -> other.askedNanos() > answer.askedNanos()).isEmpty()) {
+            heard = Optional.of(answer);
+        }
+    }
+}
