@@ -4,6 +4,7 @@ import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.data.WriteAdmission;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.DataFolder;
@@ -14,10 +15,10 @@ import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
+import io.cutline.cluster.meta.OlderMetadata;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
-import io.cutline.cluster.recovery.LossNotices;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaManager;
 import io.cutline.cluster.state.Admin;
@@ -77,7 +78,8 @@ public final class ClusterNode implements AutoCloseable {
     private final ClusterAdmin admin;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private ClusterNode(NodeConfig config, MeterRegistry meters, Deque<AutoCloseable> parts) throws IOException {
+    private ClusterNode(NodeConfig config, LedgerChecks.Reader ledger, MeterRegistry meters, Deque<AutoCloseable> parts)
+            throws IOException {
         this.parts = parts;
         NodeInfo self = new NodeInfo(
                 config.name(),
@@ -89,6 +91,7 @@ public final class ClusterNode implements AutoCloseable {
                 false,
                 config.traits());
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
+        OlderMetadata.requireReadable(folder);
         transport = own(new NettyTransport(config.name(), config.bind(), config.tls()));
         shardStore = own(new LuceneShardStore(ProjectionMode.inForce(), memory, cpu, System::nanoTime));
         Scheduler pings = own(new ThreadScheduler("pings"));
@@ -107,18 +110,17 @@ public final class ClusterNode implements AutoCloseable {
                 () -> discovery.roster().map(Roster::group),
                 health.disk()::unwritableFor,
                 health.disk()::isSlow);
-        metadata = new MetadataService(detours, raft, scheduler, config.rebuildAfter(), new SecureRandom());
-        logins = new Logins(detours.withoutPings(), scheduler, catalog::state, catalog::holdsLease);
-        LossNotices notices = new LossNotices(
-                detours,
-                own(new ThreadScheduler("loss notices", BootClock::nanoTime)),
+        metadata = new MetadataService(
+                detours, raft, scheduler, config.rebuildAfter(), config.writeLease(), new SecureRandom());
+        logins = new Logins(
+                detours.withoutPings(),
+                scheduler,
                 catalog,
-                folder.lossNotices(),
-                Thread::startVirtualThread);
+                version -> catalog.spreadToWriters(version, Optional.empty(), config.writeLease()));
         data = own(new DataService(
                 detours,
                 catalog,
-                notices::noneAbout,
+                new LedgerChecks(detours.withoutPings(), catalog, catalog::leader).serving(metadata::confirmed, ledger),
                 raft,
                 shardStore,
                 new WriteAdmission(config.data(), memory.child(MemoryUse.WRITES)),
@@ -141,7 +143,8 @@ public final class ClusterNode implements AutoCloseable {
                 discovery::roster,
                 new ReplicaCalls(transport),
                 new StatusCollector(transport, scheduler),
-                documents));
+                documents,
+                config.writeLease()));
         meters.gauge("cutline.metadata.version", catalog, client ->
                 (double) client.state().version());
         Gauge.builder("cutline.replication.lag", data::lagInEntries)
@@ -170,10 +173,11 @@ public final class ClusterNode implements AutoCloseable {
      *
      * @throws IOException with a message for the operator, if the folder or the port cannot be used
      */
-    public static ClusterNode start(NodeConfig config, MeterRegistry meters) throws IOException {
+    public static ClusterNode start(NodeConfig config, LedgerChecks.Reader ledger, MeterRegistry meters)
+            throws IOException {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
-            return new ClusterNode(config, meters, parts);
+            return new ClusterNode(config, ledger, meters, parts);
         } catch (IOException | RuntimeException e) {
             closeAll(parts);
             throw e;

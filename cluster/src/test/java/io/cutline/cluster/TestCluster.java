@@ -3,6 +3,7 @@ package io.cutline.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -42,6 +44,9 @@ final class TestCluster implements AutoCloseable {
     private static final int FIRST_PORT = 12_200;
     private static final int PORTS = 10;
 
+    /** Stands in for the ledger, since no cuts are made here. */
+    final Map<UUID, LedgerChecks.Floor> floors = new ConcurrentHashMap<>();
+
     private final Path root;
     private final ServerSocket reservation = reservePorts();
     private final Map<Integer, ClusterNode> running = new ConcurrentHashMap<>();
@@ -50,6 +55,7 @@ final class TestCluster implements AutoCloseable {
     private boolean seedsKeptUp = true;
     private boolean founded;
     private Duration rebuildAfter = Duration.ofMinutes(10);
+    private Duration writeLease = Duration.ofSeconds(15);
 
     /** Nodes 0 to {@code seeds - 1} are the seeds. None is started. When all first run, the cluster is founded. */
     TestCluster(Path root, int seeds) {
@@ -115,6 +121,12 @@ final class TestCluster implements AutoCloseable {
         return this;
     }
 
+    /** Before any node starts. */
+    TestCluster writeLease(Duration length) {
+        writeLease = length;
+        return this;
+    }
+
     TestCluster start(int... nodes) throws IOException {
         for (int node : nodes) {
             startAs(node, name(node), disk(node));
@@ -136,8 +148,9 @@ final class TestCluster implements AutoCloseable {
                 seeds,
                 seedsKeptUp,
                 rebuildAfter,
+                writeLease,
                 Optional.empty());
-        running.put(node, ClusterNode.start(config, new SimpleMeterRegistry()));
+        running.put(node, ClusterNode.start(config, _ -> floors, new SimpleMeterRegistry()));
         if (!founded && IntStream.range(0, seeds.size()).allMatch(running::containsKey)) {
             founded = true;
             node(node).found(PATIENCE);

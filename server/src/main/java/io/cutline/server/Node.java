@@ -84,7 +84,7 @@ public final class Node implements AutoCloseable {
         audit = NodeSetting.AUDIT.choice().equals("off")
                 ? AuditLog.OFF
                 : AuditLog.in(config.data().resolve("audit"), config.name(), NodeSetting.AUDIT_FILE_SIZE.value());
-        cluster = ClusterNode.start(config, meters);
+        cluster = ClusterNode.start(config, CutService::floorsIn, meters);
         cuts = new CutService(
                 cluster.detours(),
                 cutThread,

@@ -72,6 +72,12 @@ final class LeaderCall {
             } else {
                 giveUp("its index was deleted or replaced");
             }
+        } else if (context.catalog()
+                .state()
+                .index(index.name())
+                .filter(IndexInfo::lostWrites)
+                .isPresent()) {
+            giveUp(index.describeLoss());
         } else if (timeLeft().isNegative()) {
             giveUp(lastProblem);
         } else if (operation instanceof GroupCalls.Operation.Apply
@@ -126,6 +132,12 @@ final class LeaderCall {
             case Reply.NotLeader _ -> {
                 context.leaders().doubt(group.id(), leader);
                 retry("it has no leader");
+            }
+            case Reply.Fenced(String reason) -> {
+                context.leaders().doubt(group.id(), leader);
+                // Each attempt sends the whole operation, and a fence may stand for long.
+                retryPause = WATCH_EVERY;
+                retry(reason);
             }
             case Reply.Forgotten(long appliedIndex)
             when unansweredAfter.isEmpty() -> send(new Leader(leader.node(), leader.term(), appliedIndex));

@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
  * forgotten/UUID-N/  a replica that the metadata may have forgotten, until an operator deletes it
  * left/UUID          an empty file for a group that was moved from here, or replaced
- * given-up           the nodes whose replicas an operator may have given up, for when they ask
  * spill/             the temporary files of queries
  * queries            recent queries, to warm up on at the next start
  * trash/             what is being deleted
@@ -50,6 +49,8 @@ public final class DataFolder implements AutoCloseable {
     private final String node;
     private final Lock lock;
     private final List<Path> identityFiles;
+    private final Object identityLock = new Object();
+    private volatile boolean stamped;
     private boolean closed;
 
     private DataFolder(Path root, String node, Lock lock) {
@@ -106,6 +107,7 @@ public final class DataFolder implements AutoCloseable {
         } else if (!identity.get().node().equals(node)) {
             throw refusal("belongs to node " + identity.get().node() + ", not to " + node);
         }
+        stamped = CheckedFile.isCurrent(identityFiles.getFirst()) && CheckedFile.isCurrent(identityFiles.getLast());
         for (Path left : children(root.resolve("trash"))) {
             IOUtils.rm(left);
         }
@@ -113,7 +115,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** A node deletes and replaces what it finds under these names, and here no node has put it there. */
     private void requireNothingInTheWay() throws IOException {
-        for (String name : List.of("spill", "queries", "given-up", "trash")) {
+        for (String name : List.of("spill", "queries", "trash")) {
             Path path = root.resolve(name);
             if (Files.isDirectory(path) ? !children(path).isEmpty() : Files.exists(path)) {
                 throw refusal("is no node's, and has a " + name
@@ -160,17 +162,30 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private void write(Identity identity) throws IOException {
-        for (Path file : identityFiles) {
-            CheckedFile.write(file, Identity.class, identity);
+        synchronized (identityLock) {
+            for (Path file : identityFiles) {
+                CheckedFile.write(file, Identity.class, identity);
+            }
+            stamped = true;
+        }
+    }
+
+    /** Whether the folder has this build's format. Until then the older build that wrote it can still open it. */
+    public boolean isStamped() {
+        return stamped;
+    }
+
+    /** Makes older builds refuse the folder. It comes before anything is stored that they would misread. */
+    public void stamp() throws IOException {
+        if (!stamped) {
+            synchronized (identityLock) {
+                write(new Identity(node, readRoster()));
+            }
         }
     }
 
     private IOException refusal(String why) {
         return new IOException("the data folder " + root + " " + why);
-    }
-
-    public Path lossNotices() {
-        return root.resolve("given-up");
     }
 
     /** Empty until the node has heard of a cluster. */

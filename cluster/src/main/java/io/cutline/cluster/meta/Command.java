@@ -5,10 +5,12 @@ import io.cutline.cluster.state.AliasChange;
 import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
+import io.cutline.cluster.state.Fences;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
@@ -40,18 +42,27 @@ public sealed interface Command {
                     state.users(),
                     state.deletions(),
                     state.deleted(),
-                    state.roles());
+                    state.roles(),
+                    state.fencing());
         }
     }
 
-    /** Adds nodes, or updates their addresses and whether they are up. */
+    /**
+     * Adds nodes, or updates their addresses and whether they are up.
+     *
+     * @param withLeases false in stored entries of format 4
+     */
     @Tag(1)
-    record SeeNodes(List<NodeInfo> seen) implements Command {
+    record SeeNodes(List<NodeInfo> seen, @Added(tag = 3) boolean withLeases) implements Command {
+        public SeeNodes(List<NodeInfo> seen) {
+            this(seen, true);
+        }
+
         @Override
         public ClusterState applyTo(ClusterState state) {
             Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
             seen.forEach(node -> nodes.merge(node.name(), node, (old, _) -> node.withDraining(old.draining())));
-            return state.withNodes(nodes);
+            return withLeases ? state.withNodesAndLeases(nodes) : state.withNodes(nodes);
         }
     }
 
@@ -148,12 +159,24 @@ public sealed interface Command {
      * Changes groups in a way that may lose writes, all or none, and starts the index's next epoch.
      *
      * @param absent the nodes whose replicas are given up because they are down
+     * @param freeze the one whose leases were waited out, if any replica is given up. While it stands the groups have acknowledged
+     *     nothing, so this entry is harmless however late it is applied
      */
     @Tag(8)
     record AcceptLoss(
             String index,
             List<GroupChange> changes,
-            @Added(tag = 0) List<String> absent) implements Command {
+            @Added(tag = 0) List<String> absent,
+            @Added(tag = 3) Optional<UUID> freeze)
+            implements Command {
+        public AcceptLoss(String index, List<GroupChange> changes, List<String> absent) {
+            this(index, changes, absent, Optional.empty());
+        }
+
+        public AcceptLoss under(Fences.Freeze standing) {
+            return new AcceptLoss(index, changes, absent, Optional.of(standing.id()));
+        }
+
         @Override
         public ClusterState applyTo(ClusterState state) {
             IndexInfo old = state.requireIndex(index);
@@ -164,9 +187,28 @@ public sealed interface Command {
             if (absent.stream().anyMatch(state::isUp)) {
                 throw ErrorCode.VERSION_CONFLICT.error("one of nodes ", absent, " has returned meanwhile: look again");
             }
+            if (freeze.filter(id -> !state.fences().hasFreeze(id)).isPresent()) {
+                throw ErrorCode.VERSION_CONFLICT.error(
+                        "index [", index, "] may have taken writes meanwhile: look again");
+            }
             // A loss of metadata may have forgotten epochs, which nodes still have cuts and views of.
             int epoch = Math.max(old.epoch() + 1, Era.of(state.version()).number());
-            return state.withIndex(old.inEpoch(epoch)).withChanges(changes);
+            return state.withIndex(old.inEpoch(epoch))
+                    .withChanges(changes)
+                    .withFences(state.fences().thawed(each -> each.index().equals(index)));
+        }
+    }
+
+    /** Stops an index that has lost writes, unless that epoch is over. */
+    @Tag(60)
+    record NoteLoss(UUID index, int epoch) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return state.indices().values().stream()
+                    .filter(known -> known.uuid().equals(index) && known.epoch() == epoch)
+                    .findAny()
+                    .map(known -> state.withIndex(known.withLostWrites()))
+                    .orElse(state);
         }
     }
 
@@ -194,9 +236,9 @@ public sealed interface Command {
         }
     }
 
-    /** Lets the deletion of the index with this uuid finish although its groups are not fenced. */
+    /** Never sent. Stored logs of format 4 may have it, and every voter must come to the same state from them. */
     @Tag(11)
-    record ForceDeletion(UUID index) implements Command {
+    record MarkForced(UUID index) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
             return nameOfDeleted(state, index)
@@ -299,6 +341,47 @@ public sealed interface Command {
         return groupsRevision <= own.revision()
                 ? own
                 : new Mapping(own.fields(), own.dynamic(), own.meta(), own.keepDeletesMillis(), groupsRevision + 1);
+    }
+
+    /** The leader has waited out the last leases of these processes, so no later leader needs to. */
+    @Tag(40)
+    record EndLeases(List<Fences.Lapsing> lapsed) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return state.withFences(state.fences().without(lapsed));
+        }
+    }
+
+    /** The first entry of a loss that gives up replicas. It loses nothing, and is refused whenever that loss would be. */
+    @Tag(41)
+    record Freeze(Fences.Freeze freeze, AcceptLoss planned) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            planned.applyTo(state);
+            return state.withFences(state.fences().with(freeze));
+        }
+    }
+
+    /** Calls off the loss for which a freeze was made. */
+    @Tag(42)
+    record Thaw(UUID freeze) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return state.withFences(state.fences().thawed(each -> each.id().equals(freeze)));
+        }
+    }
+
+    @Tag(43)
+    record ResumeUser(String name, Optional<Author> by) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            by.ifPresent(author -> author.in(state).require(Right.ADMIN, Rights.EVERY_INDEX));
+            Map<String, User> users = new TreeMap<>(state.users());
+            if (users.computeIfPresent(name, (_, user) -> user.withSuspended(false)) == null) {
+                throw ErrorCode.BAD_REQUEST.error("no such user [", name, "]");
+            }
+            return state.withUsers(users);
+        }
     }
 
     private static Optional<String> nameOfDeleted(ClusterState state, UUID index) {

@@ -4,6 +4,7 @@ import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.Replica;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -27,13 +29,25 @@ public final class MetadataService implements MetadataBlob {
     private final RaftHost host;
     private final Scheduler scheduler;
     private final Duration rebuildAfter;
+    private final Duration writeLease;
     private final RandomGenerator random;
     private volatile Optional<MetadataReplica> replica = Optional.empty();
     private Optional<MetadataLeader> leader = Optional.empty();
 
+    /** @param writeLease the length of those that it grants. It must be the same on every voter */
     public MetadataService(
-            Transport transport, RaftHost host, Scheduler scheduler, Duration rebuildAfter, RandomGenerator random) {
+            Transport transport,
+            RaftHost host,
+            Scheduler scheduler,
+            Duration rebuildAfter,
+            Duration writeLease,
+            RandomGenerator random) {
+        if (writeLease.compareTo(Lease.LENGTH) < 0) {
+            throw new IllegalArgumentException(
+                    "a write lease must outlast the lease on queries, which " + writeLease + " does not");
+        }
         this.host = host;
+        this.writeLease = writeLease;
         this.scheduler = scheduler;
         this.rebuildAfter = rebuildAfter;
         this.random = random;
@@ -42,6 +56,7 @@ public final class MetadataService implements MetadataBlob {
         serve(transport, MetadataCalls.SUBMIT, MetadataLeader::submit);
         serve(transport, MetadataCalls.SPREAD, MetadataLeader::spread);
         serve(transport, MetadataCalls.SPREAD_TO_LEASED, MetadataLeader::spreadToLeased);
+        serve(transport, MetadataCalls.SPREAD_TO_WRITERS, MetadataLeader::spreadToWriters);
         serve(transport, MetadataCalls.WORD, MetadataLeader::hearOf);
         transport.serve(
                 MetadataCalls.PASS_WORD_ON,
@@ -85,7 +100,7 @@ public final class MetadataService implements MetadataBlob {
         if (leader.isEmpty()) {
             replica.ifPresent(open -> open.leadingTerm().ifPresent(term -> {
                 LOG.info("Leading the metadata in term {}", term);
-                leader = Optional.of(new MetadataLeader(open, term, scheduler, rebuildAfter, random));
+                leader = Optional.of(new MetadataLeader(open, term, scheduler, rebuildAfter, writeLease, random));
             }));
         }
         return leader;
@@ -99,6 +114,27 @@ public final class MetadataService implements MetadataBlob {
     @Override
     public byte[] current() {
         return replica.map(MetadataReplica::metadataBlob).orElseGet(() -> new byte[0]);
+    }
+
+    /** As {@link #current}, with every post that was committed before this call. Fails unless this node leads. */
+    public CompletableFuture<byte[]> confirmed() {
+        MetadataReplica open = replica.orElseThrow(MetadataLeader::deposed);
+        return open.raft()
+                .confirmLeadership(leadingTerm().orElseThrow(MetadataLeader::deposed))
+                .thenApplyAsync(
+                        leads -> {
+                            if (!leads) {
+                                throw MetadataLeader.deposed();
+                            }
+                            return open.metadataBlob();
+                        },
+                        Thread::startVirtualThread);
+    }
+
+    @Override
+    public void noteLoss(long term, IndexInfo index) {
+        Command note = new Command.NoteLoss(index.uuid(), index.epoch());
+        replica.ifPresent(open -> open.submit(term, new MetadataMachine.Request(UUID.randomUUID(), note)));
     }
 
     @Override

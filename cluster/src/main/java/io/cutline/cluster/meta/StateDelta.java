@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
+import io.cutline.cluster.state.Fences;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
  * @param deletions likewise
  * @param deleted likewise
  * @param roles likewise
+ * @param fences likewise
  */
 record StateDelta(
         long version,
@@ -37,7 +39,8 @@ record StateDelta(
         Optional<Map<String, User>> users,
         Optional<Map<String, Deletion>> deletions,
         @Added(tag = 0, skippable = true) Optional<List<UUID>> deleted,
-        @Added(tag = 1) Optional<Map<String, Role>> roles) {
+        @Added(tag = 1) Optional<Map<String, Role>> roles,
+        @Added(tag = 3) Optional<Fences> fences) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -59,7 +62,8 @@ record StateDelta(
                 Optional.of(to.users()).filter(users -> !users.equals(from.users())),
                 Optional.of(to.deletions()).filter(deletions -> !deletions.equals(from.deletions())),
                 Optional.of(to.deleted()).filter(deleted -> !deleted.equals(from.deleted())),
-                Optional.of(to.roles()).filter(roles -> !roles.equals(from.roles())));
+                Optional.of(to.roles()).filter(roles -> !roles.equals(from.roles())),
+                Optional.of(to.fences()).filter(fences -> !fences.equals(from.fences())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -96,6 +100,7 @@ record StateDelta(
                 users.orElse(from.users()),
                 deletions.orElse(from.deletions()),
                 deleted.orElse(from.deleted()),
-                roles.orElse(from.roles()));
+                roles.orElse(from.roles()),
+                fences.or(from::fencing));
     }
 }

@@ -57,14 +57,15 @@ public sealed interface AccessChange {
                         "user [", name, "] is new, and so needs a password, and rights or roles");
             }
             roles.orElse(Set.of()).forEach(role -> requireRole(state, role));
-            User base = old == null ? new User("", Rights.NONE, Set.of()) : old;
+            User base = old == null ? new User("", Rights.NONE) : old;
             return with(
                     state,
                     name,
                     new User(
                             verifier.orElse(base.verifier()),
                             rights.orElse(base.rights()),
-                            roles.orElse(base.roles())));
+                            roles.orElse(base.roles()),
+                            base.suspended()));
         }
     }
 
@@ -118,7 +119,8 @@ public sealed interface AccessChange {
         public ClusterState applyTo(ClusterState state) {
             User user = state.users().get(name);
             if (user != null) {
-                return with(state, name, new User(user.verifier(), changed(user.rights()), user.roles()));
+                return with(
+                        state, name, new User(user.verifier(), changed(user.rights()), user.roles(), user.suspended()));
             }
             Role role = requireRole(state, name);
             return with(state, name, new Role(changed(role.rights()), role.limits()));
@@ -145,7 +147,11 @@ public sealed interface AccessChange {
                     name,
                     revoke
                             ? user.withoutRole(role)
-                            : new User(user.verifier(), user.rights(), Sets.union(user.roles(), Set.of(role))));
+                            : new User(
+                                    user.verifier(),
+                                    user.rights(),
+                                    Sets.union(user.roles(), Set.of(role)),
+                                    user.suspended()));
         }
     }
 

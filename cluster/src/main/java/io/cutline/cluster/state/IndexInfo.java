@@ -20,6 +20,7 @@ import org.apache.lucene.util.StringHelper;
  * @param open false until every group has elected a leader. Only an open index takes writes
  * @param aliases its other names, each with whether this index takes the writes to it even if other indices share it
  * @param aliasedIn the version of the metadata in which one of those last changed, here or on another index
+ * @param lostWrites whether it is known to have lost writes in this epoch, and so serves nothing
  */
 public record IndexInfo(
         String name,
@@ -30,7 +31,8 @@ public record IndexInfo(
         Mapping mapping,
         List<GroupInfo> groups,
         @Added(tag = 1) Map<String, Boolean> aliases,
-        @Added(tag = 2) long aliasedIn) {
+        @Added(tag = 2) long aliasedIn,
+        @Added(tag = 10) boolean lostWrites) {
     public static final int MAX_ALIASES = 1000;
 
     public IndexInfo {
@@ -45,7 +47,7 @@ public record IndexInfo(
             IndexSettings settings,
             Mapping mapping,
             List<GroupInfo> groups) {
-        this(name, uuid, epoch, open, settings, mapping, groups, Map.of(), 0);
+        this(name, uuid, epoch, open, settings, mapping, groups, Map.of(), 0, false);
     }
 
     /** The shard that holds a document. This is part of the format on disk. */
@@ -63,11 +65,11 @@ public record IndexInfo(
     }
 
     public IndexInfo withMapping(Mapping newer) {
-        return new IndexInfo(name, uuid, epoch, open, settings, newer, groups, aliases, aliasedIn);
+        return new IndexInfo(name, uuid, epoch, open, settings, newer, groups, aliases, aliasedIn, lostWrites);
     }
 
     public IndexInfo withSettings(IndexSettings newer) {
-        return new IndexInfo(name, uuid, epoch, open, newer, mapping, groups, aliases, aliasedIn);
+        return new IndexInfo(name, uuid, epoch, open, newer, mapping, groups, aliases, aliasedIn, lostWrites);
     }
 
     public IndexInfo withGroups(List<GroupInfo> changed) {
@@ -80,7 +82,17 @@ public record IndexInfo(
                 mapping,
                 changed,
                 aliases,
-                aliasedIn);
+                aliasedIn,
+                lostWrites);
+    }
+
+    public IndexInfo withLostWrites() {
+        return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, aliases, aliasedIn, true);
+    }
+
+    public String describeLoss() {
+        return "index [" + name + "] has lost writes, as when an old disk is put back. "
+                + "To go on with what is left, run: cutline admin accept-data-loss " + name;
     }
 
     public IndexInfo inNextEpoch() {
@@ -88,11 +100,11 @@ public record IndexInfo(
     }
 
     public IndexInfo inEpoch(int later) {
-        return new IndexInfo(name, uuid, later, open, settings, mapping, groups, aliases, aliasedIn);
+        return new IndexInfo(name, uuid, later, open, settings, mapping, groups, aliases, aliasedIn, false);
     }
 
     public IndexInfo withAliases(Map<String, Boolean> changed, long version) {
-        return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, changed, version);
+        return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, changed, version, lostWrites);
     }
 
     public List<GroupInfo> groupsOn(String node) {

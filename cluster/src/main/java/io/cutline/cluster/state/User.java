@@ -12,18 +12,26 @@ import java.util.TreeSet;
  *
  * @param verifier the salted hash of the password, which the cluster keeps and does not read
  * @param rights its own, apart from those of its roles
+ * @param suspended by a loss of metadata, which may have undone changes to this user. Such a one cannot log in, and has no rights
  */
 public record User(
-        String verifier, Rights rights, @Added(tag = 0) Set<String> roles) {
+        String verifier,
+        Rights rights,
+        @Added(tag = 0) Set<String> roles,
+        @Added(tag = 3) boolean suspended) {
     public User {
         roles = Collections.unmodifiableSet(new TreeSet<>(roles));
     }
 
     public User(String verifier, Rights rights) {
-        this(verifier, rights, Set.of());
+        this(verifier, rights, Set.of(), false);
+    }
+
+    public User withSuspended(boolean now) {
+        return new User(verifier, rights, roles, now);
     }
 
     User withoutRole(String role) {
-        return new User(verifier, rights, Sets.difference(roles, Set.of(role)));
+        return new User(verifier, rights, Sets.difference(roles, Set.of(role)), suspended);
     }
 }

@@ -40,6 +40,10 @@ public final class UserEndpoints {
                 "DELETE",
                 "/_security/user/{name}",
                 request -> make(request, new AccessChange.DeleteUser(request.segment("name"))));
+        router.add("POST", "/_security/user/{name}/_resume", request -> {
+            directory.resume(request.caller(), request.segment("name"));
+            return Reply.acknowledged();
+        });
         router.add("GET", "/_security/role", _ -> listRoles());
         router.add("PUT POST", "/_security/role/{name}", this::putRole);
         router.add(
@@ -56,12 +60,13 @@ public final class UserEndpoints {
 
     private Reply listUsers() {
         ObjectNode json = Json.object();
-        directory
-                .users()
-                .all()
-                .users()
-                .forEach((name, user) -> user.roles()
-                        .forEach(withRights(json.putObject(name), user.rights()).putArray("roles")::add));
+        directory.users().all().users().forEach((name, user) -> {
+            ObjectNode entry = json.putObject(name);
+            if (user.suspended()) {
+                entry.put("suspended", true);
+            }
+            user.roles().forEach(withRights(entry, user.rights()).putArray("roles")::add);
+        });
         return Reply.of(200, json);
     }
 

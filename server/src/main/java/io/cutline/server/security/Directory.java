@@ -20,13 +20,7 @@ public record Directory(Users users, Admin admin) implements Accounts {
 
     @Override
     public void change(Caller caller, List<AccessChange> changes) {
-        for (AccessChange change : changes) {
-            Users.checkName(change.name());
-            if (users.isFirst(change.name())) {
-                throw ErrorCode.BAD_REQUEST.error(
-                        "[", change.name(), "] is the first user, whom only `cutline security` changes");
-            }
-        }
+        changes.forEach(change -> requireChangeable(change.name()));
         boolean replaces = changes.stream().map(AccessChange::name).distinct().anyMatch(users::mayExist);
         boolean deletes = changes.stream()
                 .anyMatch(change ->
@@ -38,6 +32,18 @@ public record Directory(Users users, Admin admin) implements Accounts {
         admin.changeAccess(changes, users.authorOf(caller)).join();
         if (replaces || deletes) {
             users.awaitKnown();
+        }
+    }
+
+    public void resume(Caller caller, String user) {
+        requireChangeable(user);
+        admin.resumeUser(user, users.authorOf(caller)).join();
+    }
+
+    private void requireChangeable(String name) {
+        Users.checkName(name);
+        if (users.isFirst(name)) {
+            throw ErrorCode.BAD_REQUEST.error("[", name, "] is the first user, whom only `cutline security` changes");
         }
     }
 }

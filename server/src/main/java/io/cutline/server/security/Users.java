@@ -94,7 +94,7 @@ public final class Users {
         return state.withUsers(all);
     }
 
-    /** The caller has the user's rights of the moment, and none once the user is deleted or has another password. Limits stay even then. */
+    /** The caller has the user's rights of the moment, and none once the user is deleted, is suspended or has another password. Limits stay even then. */
     public Claim claim(String name) {
         if (!isFirst(name)) {
             requireCurrent();
@@ -180,6 +180,11 @@ public final class Users {
         return new Caller(
                 name,
                 () -> {
+                    // A connection may stay open for longer than any change to its user waits.
+                    if (!isFirst(name) && !catalog.holdsWriteLease()) {
+                        throw ErrorCode.UNAVAILABLE.error(
+                                "this node has not heard from the metadata's leader for too long to tell what a user may do");
+                    }
                     Logins.Known known = logins.known();
                     return find(name, known)
                             .filter(holds)
@@ -210,6 +215,6 @@ public final class Users {
     private Optional<User> find(String name, Logins.Known known) {
         return isFirst(name)
                 ? Optional.of(new User(first.verifier(), Rights.ALL))
-                : Optional.ofNullable(known.users().get(name));
+                : Optional.ofNullable(known.users().get(name)).filter(user -> !user.suspended());
     }
 }
