@@ -22,16 +22,18 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Floods of writes](write-floods.md)
 - [Sustained writes](sustained-writes.md)
 - [Placing, moving and rebuilding copies](placement.md). *Partly reversed: the ring gave way to [replica-sets](replica-sets.md).*
-- [Sets of three nodes, and how many groups](replica-sets.md). *Partly reversed: an index now [starts with few groups](compiled-ahead.md#small-bulks) and [splits](splitting-groups.md).*
+- [Sets of three nodes, and how many groups](replica-sets.md)
 - [More replicas, as learners](learners.md)
-- [Splitting a group](splitting-groups.md)
+- [Splitting a group](splitting-groups.md). *Built, and left out.*
 - [Forming a cluster](forming-a-cluster.md)
 - [Deleting an index](deleting-an-index.md)
 - [Files that rot while a node runs](rotting-files.md)
 - [Stopping and starting with many shard copies](many-copies.md). *Partly reversed: checkpoints were then paced in [recovery-under-load](recovery-under-load.md).*
 - [Recovery under load](recovery-under-load.md)
 - [Tagged encodings](tagged-encodings.md)
-- [Rolling upgrades](rolling-upgrade.md)
+- [Rolling upgrades](rolling-upgrade.md). *Built, and left out.*
+- [Merging the shelved engine](merging-the-engine.md)
+- [Loading files as people save them](loading-files.md)
 
 ## Shards
 
@@ -73,7 +75,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [The tail](tail-latency.md). *Partly reversed: its pings were replaced in [peer-health](peer-health.md).*
 - [One view of a peer's health](peer-health.md)
 - [Light joins: the fixed cost, and what happens near saturation](light-joins.md). *Partly reversed: its pacer was replaced in [scheduler](scheduler.md).*
-- [One scheduler, and admission at the door](scheduler.md). *Partly reversed: a node's coldness is measured in [cold-nodes](cold-nodes.md).*
+- [One scheduler, and admission at the door](scheduler.md)
 - [Why crowded nodes fell behind](crowded-nodes.md)
 - [Batches bounded in bytes](bounded-batches.md). *Partly reversed: its budgets got a parent in [memory-pool](memory-pool.md).*
 - [One memory pool, and idle cursors](memory-pool.md)

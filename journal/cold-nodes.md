@@ -1,5 +1,7 @@
 # Cold nodes on a full machine
 
+*This was done in 2b570f3. Its `ColdStart` and its changes to `cluster` and `cut` are not in the product. See [the merge](merging-the-engine.md).*
+
 ## The problem
 
 The [fault check](../docs/promises.md#before-cold-nodes-were-mended) found cold nodes refusing their usual load, and five of them on 8 cores giving cuts of 3 s. The first 10 s after a load had a p99 of over 2 s, where 1 s is the aim.

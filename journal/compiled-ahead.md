@@ -1,5 +1,7 @@
 # Code that was compiled too early, and the cost of a small bulk
 
+*This was done in 2b570f3. Its smaller default number of groups is not in the product. See [the merge](merging-the-engine.md).*
+
 Two reasons why warm nodes used more CPU than they had to. [The figures](../results/compiled-ahead.txt) are single runs.
 
 ## Reads that stayed slow

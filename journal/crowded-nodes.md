@@ -1,5 +1,7 @@
 # Why crowded nodes fell behind
 
+*This was done in 2b570f3. Its flags for the collector are not in the product. See [the merge](merging-the-engine.md).*
+
 ## The problem
 
 The one execution model answered 1,400 to 1,900 joins a second where c8af770 answered 1,800 to 2,000, and a flood of writes was served at as little as 61% of

@@ -1,5 +1,7 @@
 # Rolling upgrades, and the tools under faults
 
+*Wire levels were built in 2b570f3, and are not in the product yet. The check of the tools is. See [the merge](merging-the-engine.md).*
+
 ## The problem
 
 [Tagged encodings](tagged-encodings.md) made an older node refuse what it cannot read, where it used to misread it. That is safe for answers, but nothing kept

@@ -1,5 +1,7 @@
 # Many small nodes
 
+*The timings and the placement for small nodes were built in 2b570f3, and are not in the product yet. See [the merge](merging-the-engine.md).*
+
 ## The problem
 
 The user's stand-in for Harborline is 1,000 one-core machines, with a group for each of 552 shards, at 300 joins and 20,000 writes a second. [64 such machines collapsed](replica-sets.md) at a third of that.

@@ -1,5 +1,7 @@
 # Splitting a group
 
+*Splitting was built in 2b570f3, and left out of the product: it can delete the last copy of a write. See [the merge](merging-the-engine.md).*
+
 ## The problem
 
 An index is empty when its groups are chosen. So `auto` gave every index as many as the cluster could use, and on 64 one-core machines a join asked 21 sets of nodes about 60,000 suppliers.
