@@ -97,3 +97,6 @@ error SELECT '1'::json = '1'::json
 SELECT n, array_position(ARRAY[7, 8, NULL, 7], 7, n), array_position(ARRAY[7, 8, NULL, 7], NULL, n) FROM generate_series(-1, 6) n
 SELECT array_position('{}'::int[], 7, NULL), array_position(ARRAY[7], NULL, NULL), array_position(NULL::int[], 7, NULL)
 error SELECT array_position(ARRAY[7], 7, NULL)
+
+-- Subscripts in either order
+SELECT r, s, n FROM (VALUES (true), (false), (NULL)) v (r), generate_subscripts(ARRAY[5, 6, 7], 1, r) WITH ORDINALITY g (s, n)

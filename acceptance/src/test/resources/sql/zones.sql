@@ -20,7 +20,8 @@ SELECT id, i, at::timestamptz + i, at::timestamptz - i, i + local::timestamptz F
 SELECT id, local::timestamptz - at, local::timestamptz < at FROM ticks
 SELECT date_trunc('day', at::timestamptz), count(*), min(at::timestamptz) FROM ticks GROUP BY 1
 SELECT localtimestamp = now(), localtimestamp = now()::timestamp, current_date = localtimestamp::date, localtimestamp - (now() AT TIME ZONE 'UTC'), current_date = date_trunc('day', now())
-error SELECT extract(timezone_hour FROM at) FROM ticks
+error SELECT extract(timezone_hour FROM at::timestamp) FROM ticks
+SELECT extract(timezone_hour FROM at) FROM ticks
 
 -- AT TIME ZONE
 SELECT id, at AT TIME ZONE 'Europe/Berlin', at AT TIME ZONE 'UTC' AT TIME ZONE 'america/new_york', timezone('CET', at) FROM ticks
@@ -35,6 +36,7 @@ error SELECT date_trunc('day', now(), 'Atlantis')
 -- A field, and what is computed from it
 SELECT count(*) FROM ticks WHERE date_trunc('month', at) = date_trunc('month', timestamptz '2024-03-15 12:00Z')
 SELECT id FROM ticks WHERE date_trunc('day', at) = date '2024-10-27' OR at::date = '2024-03-31' OR at::timestamp = '2024-11-03 01:30'
+SELECT id FROM ticks WHERE at::timestamp >= '2024-03-31 02:30' AND at AT TIME ZONE 'Pacific/Kiritimati' < '2024-10-27 02:30' AND at AT TIME ZONE 'UTC+150' > '2024-03-25'
 SELECT id FROM ticks WHERE at >= date '2024-03-31' AND at < timestamp '2024-10-27 02:30' AND at <> '2024-04-07 02:00'
 SELECT id FROM ticks WHERE at IN (date '2024-09-08', timestamp '2024-03-10 02:30', '2024-10-06 02:00+11')
 SELECT id, date_trunc('hour', at), date_trunc('week', at), extract(dow FROM at), extract(minute FROM at), date_trunc('day', at, 'Asia/Kolkata') FROM ticks

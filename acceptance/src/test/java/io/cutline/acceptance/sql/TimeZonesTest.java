@@ -206,7 +206,7 @@ class TimeZonesTest {
     void overHttpOnlyAnInstantHasAnOffset() throws SQLException {
         twins.connect().close();
         JsonNode reply = twins.rest().post("/_sql", """
-                        {"query": "SELECT max(at), max(at)::timestamptz::timestamp FROM ticks WHERE at = '2024-03-31 12:00'",
+                        {"query": "SELECT max(at), max(at)::timestamptz::timestamp FROM ticks WHERE at = '2024-03-31 12:00Z'",
                          "time_zone": "Asia/Tokyo", "freshness": "latest"}""").require();
         assertThat(reply.get("rows").toString()).isEqualTo("[[\"2024-03-31T21:00:00+09:00\",\"2024-03-31T21:00:00\"]]");
     }
@@ -239,7 +239,7 @@ class TimeZonesTest {
                     .require();
             assertThat(plan.get("rows").toString())
                     .contains("at >= '2024-03-30 23:00:00+00'")
-                    .doesNotContain("CAST", "Filter");
+                    .doesNotContain("CAST");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import com.google.common.math.LongMath;
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
@@ -9,6 +10,7 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Unit;
 import io.cutline.core.expr.value.Words;
+import io.cutline.core.expr.value.Zones;
 import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.SharedField;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ record Recogniser(IntFunction<SharedField> fields) {
     /** A zone that is given by its offset may be almost a week from UTC. */
     private static final int ZONES_SPAN_DAYS = 15;
 
+    private static final int REGIONS_SPAN_DAYS = 2;
     private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
 
     /** A condition that passes exactly the rows for which the conjunct is true, or false if it is negated. */
@@ -114,8 +117,18 @@ record Recogniser(IntFunction<SharedField> fields) {
         };
     }
 
+    /** For a comparison of what the clocks of some zone show at an instant. */
+    private Optional<Condition> nearLocalTime(Expr instant, Expr zone, Op op, long value) {
+        return near(instant, op, value, 0, slackOf(zone));
+    }
+
     /** For a comparison of a time's day, or of the start of its month, say, in any zone. */
     private Optional<Condition> nearTime(Expr.Call call, Op op, long value) {
+        if (call.type() == Type.TIMESTAMP && call.op() == Op.CAST_IN_ZONE) {
+            return nearLocalTime(call.arg(0), call.arg(1), op, value);
+        } else if (call.op() == Op.TIMEZONE && call.arg(0) instanceof Expr.Literal zone && zone.type() == Type.TEXT) {
+            return nearLocalTime(call.arg(1), zone, op, value);
+        }
         boolean toDate = (call.op() == Op.CAST || call.op() == Op.CAST_IN_ZONE) && call.type() == Type.DATE;
         Optional<Unit> unit = toDate
                 ? Optional.of(Unit.DAY)
@@ -126,17 +139,29 @@ record Recogniser(IntFunction<SharedField> fields) {
                         : Optional.empty();
         long longest = unit.map(Unit::longestMicros).orElse(0L);
         int timeAt = toDate ? 0 : 1;
-        boolean farOff = Math.abs((double) value * (toDate ? DAY_MICROS : 1)) > Long.MAX_VALUE / 2.0;
-        if (longest == 0
-                || farOff
-                || !(Exprs.withoutWidening(call.arg(timeAt)) instanceof Expr.Ref time
-                        && time.type().isTimestamp())) {
+        if (longest == 0) {
             return Optional.empty();
         }
-        long start = toDate ? value * DAY_MICROS : value;
-        long slack = call.args().size() > timeAt + 1 ? ZONES_SPAN_DAYS * DAY_MICROS : 0;
+        long start = toDate ? LongMath.saturatedMultiply(value, DAY_MICROS) : value;
+        long slack = call.args().size() > timeAt + 1 ? slackOf(call.args().getLast()) : 0;
+        return near(call.arg(timeAt), op, start, longest, slack);
+    }
+
+    private static long slackOf(Expr zone) {
+        boolean isRegion =
+                zone instanceof Expr.Literal literal && literal.value() instanceof String name && Zones.isRegion(name);
+        return (isRegion ? REGIONS_SPAN_DAYS : ZONES_SPAN_DAYS) * DAY_MICROS;
+    }
+
+    private Optional<Condition> near(Expr time, Op op, long start, long longest, long slack) {
+        boolean farOff = Math.abs((double) start) > Long.MAX_VALUE / 2.0;
+        if (farOff
+                || !(Exprs.withoutWidening(time) instanceof Expr.Ref column
+                        && column.type().isTimestamp())) {
+            return Optional.empty();
+        }
         return Optional.of(InRanges.of(
-                fields.apply(time.index()),
+                fields.apply(column.index()),
                 op == Op.LT || op == Op.LE ? Long.MIN_VALUE : start - slack,
                 op == Op.GT || op == Op.GE ? Long.MAX_VALUE : start + longest + slack));
     }

@@ -63,10 +63,5 @@ public interface Accumulator {
     /** One row a group. A group that was given no row has the aggregate of none. */
     Vector result(int groupCount);
 
-    /** The same, but if that takes long it runs the checkpoint now and then. */
-    default Vector result(int groupCount, Runnable checkpoint) {
-        return result(groupCount);
-    }
-
     long sizeInBytes();
 }

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.aggregate;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
@@ -21,7 +22,6 @@ final class ArrayAgg implements Accumulator {
     private static final int COPIES = 3;
 
     private static final int BYTES_PER_ARRAY = 160;
-    private static final int COMPARISONS_PER_CHECKPOINT = 1 << 14;
 
     /** Some rows, and either the group of each or one group for them all. */
     private record Piece(Batch rows, int[] groups) {
@@ -115,14 +115,9 @@ final class ArrayAgg implements Accumulator {
 
     @Override
     public Vector result(int groupCount) {
-        return result(groupCount, () -> {});
-    }
-
-    @Override
-    public Vector result(int groupCount, Runnable checkpoint) {
         List<Vector> state = state(groupCount);
         Object[] arrays = ((ObjectVector) state.getFirst()).values();
-        Ordering ordering = new Ordering(new RowOrder(call.order()), checkpoint);
+        Ordering ordering = new Ordering(new RowOrder(call.order()));
         for (int group = 0; group < groupCount && !call.order().isEmpty(); group++) {
             if (arrays[group] instanceof SqlArray values && values.size() > 1) {
                 List<Vector> columns = new ArrayList<>();
@@ -144,15 +139,12 @@ final class ArrayAgg implements Accumulator {
     /** Tied rows stay as they came, so that two calls with one order agree. */
     private static final class Ordering extends IntroSorter {
         private final RowOrder order;
-        private final Runnable checkpoint;
         private Batch rows;
         private int[] positions;
         private int pivot;
-        private int comparisons;
 
-        Ordering(RowOrder order, Runnable checkpoint) {
+        Ordering(RowOrder order) {
             this.order = order;
-            this.checkpoint = checkpoint;
         }
 
         /** The positions of the rows, in order. */
@@ -170,9 +162,7 @@ final class ArrayAgg implements Accumulator {
 
         @Override
         protected int comparePivot(int j) {
-            if (++comparisons % COMPARISONS_PER_CHECKPOINT == 0) {
-                checkpoint.run();
-            }
+            Effort.step();
             int byKeys = order.compare(rows, pivot, rows, positions[j]);
             return byKeys != 0 ? byKeys : pivot - positions[j];
         }

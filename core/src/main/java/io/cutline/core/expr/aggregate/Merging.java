@@ -36,9 +36,4 @@ record Merging(Accumulator merged, List<Integer> stateColumns) implements Accumu
     public long sizeInBytes() {
         return merged.sizeInBytes();
     }
-
-    @Override
-    public Vector result(int groupCount, Runnable checkpoint) {
-        return merged.result(groupCount, checkpoint);
-    }
 }

@@ -24,6 +24,7 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.typing.Builtins.Form;
 import java.util.List;
+import java.util.function.BinaryOperator;
 
 /** The {@link Builtins} that take or give arrays, sets of rows and JSON. */
 final class ArrayBuiltins {
@@ -83,10 +84,30 @@ final class ArrayBuiltins {
                 INTEGER,
                 array,
                 INTEGER);
+        FUNCTIONS.add("generate_subscripts", ArrayBuiltins::subscriptsEitherWay, INTEGER, array, INTEGER, BOOLEAN);
         AGGREGATES.add("array_agg", AggregateCall.Kind.ARRAY_AGG, array, element);
         function(Op.PERCENTILE_DISC, element, array, DOUBLE);
         function(Op.PERCENTILE_DISC, array, array, DOUBLE.array());
         function(Op.MODE, element, array);
+    }
+
+    /** The third argument says whether they fall. */
+    private static Expr subscriptsEitherWay(Type type, List<Expr> args) {
+        Expr length = new Expr.Call(Op.ARRAY_LENGTH, type, args.subList(0, 2));
+        BinaryOperator<Expr> either = (falling, rising) -> Exprs.call(
+                Op.CASE,
+                type,
+                args.getLast(),
+                falling,
+                Exprs.not(args.getLast()),
+                rising,
+                new Expr.Literal(type, null));
+        return Exprs.call(
+                Op.GENERATE_SERIES,
+                type,
+                either.apply(length, ONE),
+                either.apply(ONE, length),
+                either.apply(new Expr.Literal(type, -1L), ONE));
     }
 
     private static void series() {

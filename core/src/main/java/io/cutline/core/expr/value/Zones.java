@@ -129,6 +129,11 @@ public final class Zones {
                         second -> rules.getOffset(Instant.ofEpochSecond(second)).getTotalSeconds());
     }
 
+    /** A region's clocks are always within a day of UTC. Those of a zone that is given by its offset may be almost a week from it. */
+    public static boolean isRegion(String name) {
+        return REGIONS.containsKey(name.toUpperCase(Locale.ROOT));
+    }
+
     static boolean isRareAbbreviation(String name) {
         return RARE.contains(name.toUpperCase(Locale.ROOT));
     }
