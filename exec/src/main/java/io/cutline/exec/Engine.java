@@ -23,6 +23,7 @@ public interface Engine {
      * @param indices those that the plan scans, by name. The caller holds a lease on the cut, which covers them
      * @param cache whether work of earlier queries may be reused
      * @param memoryLimit what the caller's role lets it hold on each node
+     * @param holdsBack whether it gives no row until it has ended, or has many, because it is run again if it fails
      */
     record Query(
             Plan plan,
@@ -31,7 +32,8 @@ public interface Engine {
             Cut cut,
             boolean cache,
             DynamicFilterMode dynamicFilterMode,
-            @Added(tag = 0, skippable = true) Optional<Limit> memoryLimit) {
+            @Added(tag = 0, skippable = true) Optional<Limit> memoryLimit,
+            @Added(tag = 1, skippable = true) boolean holdsBack) {
         public Query(
                 Plan plan,
                 List<Expr.Literal> params,
@@ -39,7 +41,12 @@ public interface Engine {
                 Cut cut,
                 boolean cache,
                 DynamicFilterMode dynamicFilterMode) {
-            this(plan, params, indices, cut, cache, dynamicFilterMode, Optional.empty());
+            this(plan, params, indices, cut, cache, dynamicFilterMode, Optional.empty(), false);
+        }
+
+        /** The second run, by another plan, of a query that has failed. */
+        public Query again(Plan other) {
+            return new Query(other, params, indices, cut, false, dynamicFilterMode, memoryLimit, false);
         }
     }
 

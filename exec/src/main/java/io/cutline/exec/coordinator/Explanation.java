@@ -5,6 +5,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
 import io.cutline.exec.Engine;
 import io.cutline.exec.task.Traffic;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.DynamicFilterCosts;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.PhysicalPlan;
@@ -61,10 +62,20 @@ final class Explanation {
             }
             case Pipeline.Values values -> {
                 lines.add(indent + "Values (" + values.rows().rows() + " rows)");
-                yield IntStream.rangeClosed(1, values.rows().columns().size())
-                        .mapToObj(i -> "column" + i)
-                        .toList();
+                yield unnamed(values.rows().columns().size());
             }
+            case Pipeline.Apply apply -> {
+                lines.add(indent + "A subquery, for just the rows that reach it, of:");
+                List<String> names = pipeline(apply.input(), indent + "    ");
+                yield Lists.concat(
+                        names.subList(0, apply.width()),
+                        unnamed(apply.call().types().size()));
+            }
+            case Pipeline.Held held -> {
+                lines.add(indent + "Rows that are computed once for all their uses");
+                yield unnamed(held.rows().types().size());
+            }
+            case Pipeline.Given _ -> throw new IllegalArgumentException("a routine is not explained");
             case Pipeline.Replay replay -> {
                 lines.add(indent + "Rows of stage " + (replay.table() + 1));
                 yield tableColumns.get(replay.table());
@@ -87,6 +98,10 @@ final class Explanation {
         split.onWorkers().forEach(step -> lines.add(indent + "  On workers: " + text.take(step)));
         split.onCoordinator().forEach(step -> lines.add(indent + "  On the coordinator: " + text.take(step)));
         return text.columns();
+    }
+
+    private static List<String> unnamed(int columns) {
+        return IntStream.rangeClosed(1, columns).mapToObj(i -> "column" + i).toList();
     }
 
     private List<String> candidates(TopNPushdown candidates, String indent) {

@@ -2,12 +2,14 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
+import io.cutline.exec.operator.ApplyOperator;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.BuildSide;
 import io.cutline.exec.operator.ConciseTable;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.HashBuilder;
 import io.cutline.exec.operator.NewRows;
+import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.logical.Plan;
@@ -44,6 +46,7 @@ final class PipelineRunner {
     private final Context context;
     private final Map<Integer, HashBuilder> filled = new HashMap<>();
     private Observer observer = Observer.NONE;
+    private Optional<Routines.Frame> frame = Optional.empty();
 
     PipelineRunner(
             PhysicalPlan physicalPlan, Scans scans, JoinTasks tasks, Memory memory, Spill spill, Runnable checkpoint) {
@@ -51,6 +54,19 @@ final class PipelineRunner {
         this.scans = scans;
         this.tasks = tasks;
         context = new Context(memory, checkpoint, this::table, Optional.of(spill));
+    }
+
+    /** For a plan that may call routines. */
+    PipelineRunner within(Routines.Frame its) {
+        frame = Optional.of(its);
+        return this;
+    }
+
+    /** Runs a plan that gives one row. */
+    Batch onlyRow() {
+        RowCollector rows = new RowCollector(context.memory());
+        run(physicalPlan.answer(), rows);
+        return rows.batches().getFirst();
     }
 
     void reportTo(Observer other) {
@@ -219,6 +235,10 @@ final class PipelineRunner {
                 }
             }
             case Pipeline.Recursion recursion -> recurse(recursion, new Branch(sink));
+            case Pipeline.Apply apply ->
+                run(apply.input(), new ApplyOperator(apply, frame.orElseThrow().subquery(apply.call()), context, sink));
+            case Pipeline.Held held -> frame.orElseThrow().rowsOf(held.rows()).replay(context, sink);
+            case Pipeline.Given _ -> context.emit(frame.orElseThrow().given(), sink);
             case Pipeline.Scan _ -> throw new IllegalArgumentException("a scan takes its steps with it");
         }
     }

@@ -9,7 +9,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.admission.Permit;
-import io.cutline.exec.operator.RowCollector;
+import io.cutline.exec.operator.Context;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Replanner;
@@ -160,6 +160,8 @@ final class QueryRun extends BufferedExecution {
                 coordinator.spillFolder().forQuery(coordinator.settings().spill());
         private final Scans scans = new Scans(coordinator, query, control, memory, lowMemory, Optional.of(output));
         private final JoinTasks tasks = new JoinTasks(coordinator, query, control, this::moveAmongBig, mayDivide);
+        private final Routines routines =
+                new Routines(query, scans, tasks, new Context(memory, this::checkpoint, _ -> null, Optional.of(spill)));
         private final Stats earlier;
         private volatile Supplier<List<String>> analysis = List::of;
 
@@ -178,7 +180,8 @@ final class QueryRun extends BufferedExecution {
 
         private void planAndRun() {
             control.checkpoint();
-            Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
+            Subqueries subqueries = new Subqueries(
+                    query, query.plan(), scans, each -> runnerFor(each).onlyRow());
             PipelineRunner last = null;
             for (PhysicalPlan next = planner.apply(subqueries); ; ) {
                 PipelineRunner runner = runnerFor(next);
@@ -189,7 +192,9 @@ final class QueryRun extends BufferedExecution {
                 subqueries.replanner().ifPresent(replanner -> runner.reportTo(changingPlans(replanner)));
                 explain(subqueries, next);
                 try {
-                    runner.run(next.answer(), this::answer);
+                    runner.run(
+                            next.answer(),
+                            query.holdsBack() ? new HoldBack(memory.part(), this::answer) : this::answer);
                     return;
                 } catch (PlanChanged _) {
                     next = subqueries.replanner().orElseThrow().current();
@@ -224,13 +229,7 @@ final class QueryRun extends BufferedExecution {
         }
 
         private PipelineRunner runnerFor(PhysicalPlan plan) {
-            return new PipelineRunner(plan, scans, tasks, memory, spill, this::checkpoint);
-        }
-
-        private Batch rowOf(PhysicalPlan subquery) {
-            RowCollector rows = new RowCollector(memory);
-            runnerFor(subquery).run(subquery.answer(), rows);
-            return rows.batches().getFirst();
+            return new PipelineRunner(plan, scans, tasks, memory, spill, this::checkpoint).within(routines.outermost());
         }
 
         private void checkpoint() {
@@ -254,7 +253,9 @@ final class QueryRun extends BufferedExecution {
         }
 
         Stats stats() {
-            return earlier.plus(scans.stats(spill.writtenBytes())).plus(tasks.stats());
+            return earlier.plus(scans.stats(spill.writtenBytes()))
+                    .plus(tasks.stats())
+                    .plus(routines.stats());
         }
     }
 }

@@ -106,7 +106,7 @@ final class Scans implements PhysicalPlanner.Counts {
     private final boolean lowMemory;
     private final Optional<OutputBuffer> output;
     private final long mostBytesSent;
-    private final long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+    private long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
     private final List<String> notes = new CopyOnWriteArrayList<>();
     private volatile boolean draining;
@@ -135,6 +135,13 @@ final class Scans implements PhysicalPlanner.Counts {
         this.lowMemory = lowMemory;
         mostBytesSent =
                 lowMemory ? 0 : Math.min(MOST_BYTES_SENT, coordinator.settings().queryMemoryBytes() / SHARE_SENT);
+    }
+
+    /** For a part of the same query that keeps its own reports, and gives its reader no rows. */
+    Scans apart(Memory itsMemory) {
+        Scans other = new Scans(coordinator, query, control, itsMemory, lowMemory, Optional.empty());
+        other.nowMicros = nowMicros;
+        return other;
     }
 
     /** @param subresults as in {@link Binding} */

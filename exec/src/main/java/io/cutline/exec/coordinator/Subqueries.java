@@ -21,14 +21,17 @@ import java.util.function.Function;
  */
 final class Subqueries {
     private final Engine.Query query;
+    private final Plan plan;
     private final Scans scans;
     private final Function<PhysicalPlan, Batch> runner;
     private final Map<Integer, Function<Expr.Subresult, Expr>> results = new HashMap<>();
     private final Map<Integer, PhysicalPlan> strategies = new ConcurrentSkipListMap<>();
     private Optional<Replanner> replanner = Optional.empty();
 
-    Subqueries(Engine.Query query, Scans scans, Function<PhysicalPlan, Batch> runner) {
+    /** @param plan the query's own, or that of one of its routines */
+    Subqueries(Engine.Query query, Plan plan, Scans scans, Function<PhysicalPlan, Batch> runner) {
         this.query = query;
+        this.plan = plan;
         this.scans = scans;
         this.runner = runner;
     }
@@ -36,7 +39,7 @@ final class Subqueries {
     /** The lines of EXPLAIN for a query's subqueries, none of which it runs. */
     static List<String> forecast(Engine.Query query, Scans scans) {
         Lines lines = new Lines();
-        List<Plan> plans = plansOf(query);
+        List<Plan> plans = plansOf(query.plan());
         for (int number = 0; number < plans.size(); number++) {
             PhysicalPlan physicalPlan = scans.plan(plans.get(number), unknown -> unknown);
             addLines(
@@ -47,9 +50,13 @@ final class Subqueries {
         return lines.toList();
     }
 
+    void setOuterRow(Function<Expr.Subresult, Expr> values) {
+        results.put(Plan.Apply.OUTER_ROW, values);
+    }
+
     /** The physical plan for the query itself. */
     PhysicalPlan plan() {
-        replanner = Optional.of(scans.planner(query.plan(), this::value));
+        replanner = Optional.of(scans.planner(plan, this::value));
         return replanner.get().current();
     }
 
@@ -66,7 +73,7 @@ final class Subqueries {
     }
 
     private Function<Expr.Subresult, Expr> run(int number) {
-        PhysicalPlan physicalPlan = scans.plan(plansOf(query).get(number), this::value);
+        PhysicalPlan physicalPlan = scans.plan(plansOf(plan).get(number), this::value);
         strategies.put(number, physicalPlan);
         try {
             Batch row = runner.apply(physicalPlan);
@@ -95,7 +102,7 @@ final class Subqueries {
         explanation.lines().forEach(line -> lines.add("    " + line));
     }
 
-    private static List<Plan> plansOf(Engine.Query query) {
-        return query.plan() instanceof Plan.With with ? with.subqueries() : List.of();
+    private static List<Plan> plansOf(Plan plan) {
+        return plan instanceof Plan.With with ? with.subqueries() : List.of();
     }
 }

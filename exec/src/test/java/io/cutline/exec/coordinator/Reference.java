@@ -63,8 +63,13 @@ public record Reference(Map<String, List<List<Object>>> indices, List<Plan> shar
                 groups(run(limit.input()), limit.groupBy()).values().stream()
                         .flatMap(rows -> window(rows, limit.keys(), limit.offset(), limit.limit()).stream())
                         .toList();
-            case Plan.Expand _, Plan.Window _, Plan.Recursive _, Plan.WorkTable _ ->
-                throw new IllegalArgumentException("PostgreSQL is the reference for " + plan);
+            case Plan.Expand _,
+                    Plan.Window _,
+                    Plan.Recursive _,
+                    Plan.WorkTable _,
+                    Plan.Apply _,
+                    Plan.Held _,
+                    Plan.Given _ -> throw new IllegalArgumentException("PostgreSQL is the reference for " + plan);
             case Plan.With with -> new Reference(indices, with.shared()).run(with.body());
             case Plan.Shared rows -> run(shared.get(rows.id()));
             case Plan.UnionAll union ->

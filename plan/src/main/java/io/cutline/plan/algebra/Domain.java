@@ -226,7 +226,18 @@ final class Domain {
                 Tagged round = new Tagged(new Node.WorkTable(rows.id(), Lists.concat(rows.columns(), tag)), tag);
                 yield recursions.get(rows.id()) ? round : among(Kind.SEMI, round);
             }
-            case Node.Scan _, Node.Values _ -> throw new IllegalStateException("a leaf reads no variable");
+            case Node.Apply apply ->
+                above(
+                        apply,
+                        in -> new Node.Apply(
+                                in.rows(),
+                                inside(apply.reached(), in),
+                                Lists.map(apply.values(), value -> inside(value, in)),
+                                apply.results(),
+                                apply.call()));
+            case Node.Held _ -> throw new IllegalStateException("rows are held for one outer row at a time");
+            case Node.Scan _, Node.Values _, Node.Given _ ->
+                throw new IllegalStateException("a leaf reads no variable");
         };
     }
 

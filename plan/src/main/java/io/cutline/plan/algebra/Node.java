@@ -10,10 +10,12 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.WindowCall;
+import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** An operator. Those named as in {@code Plan} mean the same. Trees share subtrees, so hash them by identity. */
@@ -32,7 +34,8 @@ public sealed interface Node {
     default List<Node> inputs() {
         Effort.step();
         return switch (this) {
-            case Scan _, Values _, WorkTable _ -> List.of();
+            case Scan _, Values _, WorkTable _, Held _, Given _ -> List.of();
+            case Apply apply -> List.of(apply.input());
             case Expand expand -> List.of(expand.input());
             case Window window -> List.of(window.input());
             case Recursive recursive -> List.of(recursive.seed(), recursive.step());
@@ -49,7 +52,9 @@ public sealed interface Node {
     default Node withInputs(UnaryOperator<Node> change) {
         Effort.step();
         return switch (this) {
-            case Scan _, Values _, WorkTable _ -> this;
+            case Scan _, Values _, WorkTable _, Held _, Given _ -> this;
+            case Apply(var input, var reached, var values, var results, var call) ->
+                new Apply(change.apply(input), reached, values, results, call);
             case Expand(var input, var calls, var results) -> new Expand(change.apply(input), calls, results);
             case Window(var input, var partition, var order, var calls, var results) ->
                 new Window(change.apply(input), partition, order, calls, results);
@@ -75,8 +80,10 @@ public sealed interface Node {
             case Project project -> project.values();
             case Join join -> List.of(join.condition());
             case Expand expand -> expand.calls();
+            case Apply apply -> Lists.concat(List.of(apply.reached()), apply.values());
+            case Held held -> List.copyOf(held.variables());
             case WorkTable rows -> List.of(new Ref(rows.id(), Type.BOOLEAN));
-            case Scan _, Values _, Gate _, Aggregate _, Sort _, Union _, Window _, Recursive _ -> List.of();
+            case Scan _, Values _, Gate _, Aggregate _, Sort _, Union _, Window _, Recursive _, Given _ -> List.of();
         };
     }
 
@@ -92,6 +99,8 @@ public sealed interface Node {
                         && aggregate.calls().stream().allMatch(AggregateCall::isRepeatable);
             case Window _, Recursive _ -> false;
             case Scan _, Values _, Filter _, Project _, Join _, Gate _, Union _, Expand _, WorkTable _ -> true;
+            case Held _, Given _ -> true;
+            case Apply apply -> apply.call().isRepeatable();
         };
     }
 
@@ -225,4 +234,29 @@ public sealed interface Node {
 
     /** @param id a variable that nothing produces and that this counts as reading, so that a tree shows whether it holds one */
     record WorkTable(int id, List<Ref> columns) implements Node {}
+
+    /** @param values of the call's variables, and then whatever else tells them apart */
+    record Apply(Node input, Expr reached, List<Expr> values, List<Ref> results, Call call) implements Node {
+        /** Its trees are no inputs: they read nothing but its variables, and are planned by themselves. */
+        public record Call(
+                Plan.Apply.Kind kind, List<Ref> variables, Node forOne, Optional<Node> forMany, boolean isRepeatable) {}
+
+        @Override
+        public List<Ref> columns() {
+            return Lists.concat(input.columns(), results);
+        }
+    }
+
+    /**
+     * @param variables those of enclosing queries that the rows read
+     * @param order with {@code inOrder}, the keys of their {@link Ordering} and whether that is whole
+     */
+    record Held(Node rows, List<Ref> variables, List<SortKey> order, boolean inOrder) implements Node {
+        @Override
+        public List<Ref> columns() {
+            return rows.columns();
+        }
+    }
+
+    record Given(List<Ref> columns) implements Node {}
 }

@@ -42,7 +42,9 @@ final class OrderFinder {
 
     private Ordering search(Node node) {
         return switch (node) {
-            case Node.Scan _, Node.WorkTable _ -> none(node, false);
+            case Node.Scan _, Node.WorkTable _, Node.Given _ -> none(node, false);
+            case Node.Held held -> new Ordering(held, held.order(), held.inOrder(), false);
+            case Node.Apply apply -> applied(apply);
             case Node.Aggregate groups -> none(node, groups.groupBy().isEmpty());
             case Node.Values values -> listed(values);
             case Node.Sort sort -> sorted(sort);
@@ -156,6 +158,14 @@ final class OrderFinder {
                 keys,
                 left.whole() && right.whole() && (oneSided || lateral.isPresent()),
                 left.kept() && constant);
+    }
+
+    private Ordering applied(Node.Apply apply) {
+        Ordering outer = find(apply.input());
+        Node rows = apply.withInputs(_ -> outer.rows());
+        Optional<List<SortKey>> lateral = workspace.lateralOrder(apply);
+        lateral.ifPresent(keys -> workspace.noteLateralOrder(rows, keys));
+        return new Ordering(rows, Lists.concat(outer.keys(), lateral.orElse(List.of())), outer.whole(), false);
     }
 
     private Ordering inTurn(Node.Union union) {

@@ -136,6 +136,11 @@ public final class Terms {
         return Exprs.call(Op.CASE, value.type(), condition, value, new Expr.Literal(value.type(), null));
     }
 
+    /** {@code IS NOT TRUE} or {@code IS NOT FALSE}. */
+    static Expr isNot(Expr condition, Expr truth) {
+        return Exprs.not(Exprs.compare(Op.NOT_DISTINCT, condition, truth));
+    }
+
     public static Expr isNull(Expr value) {
         return Exprs.call(Op.IS_NULL, Type.BOOLEAN, value);
     }

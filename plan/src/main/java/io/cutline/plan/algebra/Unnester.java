@@ -80,8 +80,14 @@ public final class Unnester {
         }
         Optional<Ordering> order = lateral ? Optional.of(Ordering.of(workspace, right)) : Optional.empty();
         Node inner = order.map(Ordering::rows).orElse(right);
+        if (lateral) {
+            workspace.noteLateral(right);
+        }
+        if (workspace.isRowByRow() && (lateral || (kind != Kind.INNER && workspace.hasSubquery(condition)))) {
+            inner = new RowByRow(workspace).stableApartFrom(Terms.variables(left.columns()), inner);
+        }
         Node joined = kind == Kind.INNER
-                ? new Decorrelator(workspace, left).open(inner).joinedTo(kind, left)
+                ? correlatedJoin(workspace, kind, left, inner)
                 : outerJoin(workspace, kind, left, inner, condition);
         order.ifPresent(its -> workspace.noteLateralOrder(joined, its.keys()));
         return kind == Kind.INNER ? filter(workspace, joined, condition) : joined;
@@ -99,9 +105,14 @@ public final class Unnester {
 
     /** The condition becomes a filter on the right side that reads the left, which gives its subqueries rows to join. */
     private static Node leftJoin(Workspace workspace, Node left, Node right, Expr condition) {
-        return new Decorrelator(workspace, left)
-                .open(filter(workspace, right, condition))
-                .joinedTo(Kind.LEFT, left);
+        return correlatedJoin(workspace, Kind.LEFT, left, filter(workspace, right, condition));
+    }
+
+    private static Node correlatedJoin(Workspace workspace, Kind kind, Node left, Node right) {
+        Node unfiltered = right instanceof Node.Filter filter ? filter.input() : right;
+        return workspace.isRowByRow() && workspace.reads(unfiltered).intersects(Terms.variables(left.columns()))
+                ? new RowByRow(workspace).lateral(kind == Kind.LEFT, left, right)
+                : new Decorrelator(workspace, left).open(right).joinedTo(kind, left);
     }
 
     /**
@@ -159,9 +170,20 @@ public final class Unnester {
                 return earlier.values();
             }
         }
-        List<Expr> values = join(whole);
+        List<Expr> values = workspace.isRowByRow() ? apply(whole) : join(whole);
         joined.add(new Joined(whole, guards, values));
         return values;
+    }
+
+    private List<Expr> apply(Subquery nested) {
+        Subquery subquery = nested instanceof Subquery.Any any ? any.map(this::value) : nested;
+        Node.Apply apply = new RowByRow(workspace).value(node, guards, outer -> {
+            Unnester alone = new Unnester(workspace, outer);
+            List<Expr> values = alone.join(subquery);
+            return new RowByRow.Joined(alone.node, values);
+        });
+        node = apply;
+        return List.copyOf(apply.results());
     }
 
     /** Notes, for each argument, what must hold for it to be reached. */
@@ -173,26 +195,26 @@ public final class Unnester {
             Expr value = value(arg);
             args.add(value);
             if (call.op() == Op.AND || call.op() == Op.OR) {
-                guards = guards.and(isNot(value, call.op() == Op.OR ? Expr.TRUE : Expr.FALSE));
+                guards = guards.and(Terms.isNot(value, call.op() == Op.OR ? Expr.TRUE : Expr.FALSE));
             } else if (call.op() == Op.COALESCE) {
                 guards = guards.and(Terms.isNull(value));
             } else if (call.op() == Op.CASE && args.size() % 2 == 1) {
                 beforeWhen = guards;
                 guards = guards.and(value);
             } else if (call.op() == Op.CASE) {
-                guards = beforeWhen.and(isNot(args.get(args.size() - 2), Expr.TRUE));
+                guards = beforeWhen.and(Terms.isNot(args.get(args.size() - 2), Expr.TRUE));
             }
         }
         guards = outer;
         return new Expr.Call(call.op(), call.type(), args);
     }
 
-    private static Expr isNot(Expr condition, Expr truth) {
-        return Exprs.not(Exprs.compare(Op.NOT_DISTINCT, condition, truth));
-    }
-
     private void keepIf(Expr condition, boolean wanted, boolean crowded) {
-        if (condition instanceof Expr.Call call && call.op() == Op.NOT) {
+        if (workspace.isRowByRow()) {
+            Expr value = value(condition);
+            node = new Node.Filter(node, value);
+            return;
+        } else if (condition instanceof Expr.Call call && call.op() == Op.NOT) {
             keepIf(call.arg(0), !wanted, crowded);
             return;
         }
@@ -207,7 +229,7 @@ public final class Unnester {
                 if (wanted) {
                     node = rows.and(any.comparisons()).joinedTo(kind, node);
                 } else if (crowded) {
-                    node = rows.and(List.of(isNot(Exprs.and(any.comparisons()), Expr.FALSE)))
+                    node = rows.and(List.of(Terms.isNot(Exprs.and(any.comparisons()), Expr.FALSE)))
                             .joinedTo(kind, node);
                 } else {
                     node = rows.and(any.comparisons()).joinedTo(kind, node);

@@ -8,6 +8,7 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -27,6 +28,8 @@ public final class Workspace {
     private static final long BYTES_PER_VARIABLE = 200;
 
     private final MemoryAccount memory;
+    private final boolean rowByRow;
+    private final List<Node> laterals = new ArrayList<>();
     private final Map<Integer, Subquery> subqueries = new HashMap<>();
     private final IdentityHashMap<Node, int[]> reads = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Boolean> fragile = new IdentityHashMap<>();
@@ -38,8 +41,26 @@ public final class Workspace {
     private int literals;
     private long outerReads;
 
-    public Workspace(MemoryAccount memory) {
+    /** @param rowByRow whether subqueries are to run only for the rows that reach them, and not as joins */
+    public Workspace(MemoryAccount memory, boolean rowByRow) {
         this.memory = memory;
+        this.rowByRow = rowByRow;
+    }
+
+    boolean isRowByRow() {
+        return rowByRow;
+    }
+
+    void noteLateral(Node subquery) {
+        laterals.add(subquery);
+    }
+
+    /** Once the statement is bound. */
+    public SubqueryRisk subqueryRisk() {
+        List<Node> inExpressions = Lists.map(
+                List.copyOf(subqueries.values()),
+                each -> each instanceof Subquery.Any any ? any.rows().where(any.comparisons()) : each.rows());
+        return SubqueryRisk.of(Lists.concat(inExpressions, laterals));
     }
 
     /** Counts literals that the plan will hold although the statement does not spell them out. */
@@ -129,7 +150,8 @@ public final class Workspace {
 
     /** Whether a subquery in it, or what leads up to one, can fail on a row for which its value is not used. */
     boolean hasFragileSubquery(Expr expr) {
-        return Terms.isFragile(expr)
+        return rowByRow
+                || Terms.isFragile(expr)
                 || Exprs.anyMatch(
                         expr,
                         node -> subquery(node)
@@ -175,8 +197,16 @@ public final class Workspace {
         return known;
     }
 
-    /** Says that all uses of a tree must see the same rows, wherever in the statement they are. */
-    public void pin(Node node) {
+    /** Gives a tree for these rows, all of whose uses see the same ones, wherever in the statement they are. */
+    public Node pinned(Node rows) {
+        if (rowByRow) {
+            return new RowByRow(this).stable(rows);
+        }
+        pin(rows);
+        return rows;
+    }
+
+    private void pin(Node node) {
         if (!isRepeatable(node) && pinned.add(node)) {
             node.inputs().forEach(this::pin);
         }

@@ -123,9 +123,14 @@ public sealed interface Plan {
      *
      * @param subqueries each gives one row, for {@code Expr.Subresult}s anywhere in the plan, and reads no shared plan
      * @param shared what {@link Shared} refers to
+     * @param routines what {@link Apply} and {@link Held} refer to, and may run many times. Only the outermost has any
      */
     @Tag(8)
-    record With(List<Plan> subqueries, List<Plan> shared, Plan body) implements Plan {
+    record With(List<Plan> subqueries, List<Plan> shared, List<Plan> routines, Plan body) implements Plan {
+        public With(List<Plan> subqueries, List<Plan> shared, Plan body) {
+            this(subqueries, shared, List.of(), body);
+        }
+
         @Override
         public List<Type> types() {
             return body.types();
@@ -192,4 +197,46 @@ public sealed interface Plan {
     /** Within the step of the {@link Recursive} that has this id, the rows that it gave last. */
     @Tag(14)
     record WorkTable(int id, List<Type> types) implements Plan {}
+
+    /**
+     * Runs a subquery for just those rows for which {@code reached} is true. The output is the input's columns, then the subquery's.
+     *
+     * @param values of the call's variables, and then whatever else tells them apart. None can fail
+     */
+    @Tag(15)
+    record Apply(Plan input, Expr reached, List<Expr> values, Call call) implements Plan {
+        /** An {@link Expr.Subresult} of this number is the outer row's value of the variable that its column names. */
+        public static final int OUTER_ROW = -1;
+
+        public enum Kind {
+            /** The subquery gives one row. A row that does not reach it gets NULLs. */
+            @Tag(0)
+            VALUE,
+            @Tag(1)
+            INNER,
+            @Tag(2)
+            LEFT
+        }
+
+        /**
+         * @param forOne the routine that gives the subquery's rows for one outer row. It alone says whether the subquery fails
+         * @param forMany the routine that gives them for all that are {@link Given}, each followed by its outer row's number
+         */
+        public record Call(
+                Kind kind, List<Integer> variables, int forOne, Optional<Integer> forMany, List<Type> types) {}
+
+        @Override
+        public List<Type> types() {
+            Effort.step();
+            return Stream.concat(input.types().stream(), call.types().stream()).toList();
+        }
+    }
+
+    /** The rows of a routine, which is run when they are first read, and again only once one of these variables has changed. */
+    @Tag(16)
+    record Held(int routine, List<Integer> variables, List<Type> types) implements Plan {}
+
+    /** Within a routine that an {@link Apply} runs for many outer rows, their values of its variables, and a number for each. */
+    @Tag(17)
+    record Given(List<Type> types) implements Plan {}
 }

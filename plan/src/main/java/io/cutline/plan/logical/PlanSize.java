@@ -99,6 +99,7 @@ public final class PlanSize {
             case Plan.With with -> {
                 with.subqueries().forEach(this::add);
                 with.shared().forEach(this::add);
+                with.routines().forEach(this::add);
                 add(with.body());
             }
             case Plan.Expand expand -> add(expand.input(), 0, expand.calls());
@@ -113,7 +114,11 @@ public final class PlanSize {
                 add(recursive.seed());
                 add(recursive.step());
             }
-            case Plan.Shared _, Plan.WorkTable _ -> {}
+            case Plan.Apply apply -> {
+                add(apply.input(), apply.call().types().size(), apply.values());
+                add(apply.reached());
+            }
+            case Plan.Shared _, Plan.WorkTable _, Plan.Held _, Plan.Given _ -> {}
             case Plan.UnionAll union -> union.inputs().forEach(this::add);
         }
     }

@@ -54,8 +54,9 @@ record DynamicFilter(int column, int table, int key, Estimate driver, Plan build
         return moved(dynamicFilters, column -> window.partition().contains(column) ? column : -1);
     }
 
-    static List<DynamicFilter> through(Plan.Expand expand, List<DynamicFilter> dynamicFilters) {
-        int width = expand.input().types().size();
+    /** Through an operator that takes each row by itself, and adds columns to it. */
+    static List<DynamicFilter> toFirstColumns(Plan input, List<DynamicFilter> dynamicFilters) {
+        int width = input.types().size();
         return moved(dynamicFilters, column -> column < width ? column : -1);
     }
 

@@ -154,7 +154,8 @@ final class Estimates {
                 times(expand.input(), rowsOfEach(binding.bind(expand).calls().getFirst()));
             case Plan.Window window -> of(window.input());
             case Plan.Recursive recursive -> new Estimate(of(recursive.seed()).rows() * FEW_ROWS, Double.MAX_VALUE);
-            case Plan.WorkTable _ -> new Estimate(FEW_ROWS, Double.MAX_VALUE);
+            case Plan.Apply apply -> of(apply.input());
+            case Plan.WorkTable _, Plan.Held _, Plan.Given _ -> new Estimate(FEW_ROWS, Double.MAX_VALUE);
             case Plan.With with -> of(with.body());
             case Plan.Shared rows -> of(shared.get(rows.id()));
             case Plan.UnionAll union ->

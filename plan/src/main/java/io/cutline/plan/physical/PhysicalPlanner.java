@@ -85,13 +85,16 @@ public final class PhysicalPlanner {
             case Plan.Sort sort -> topN.standingIn(sort).orElseGet(() -> sort(sort, dynamicFilters));
             case Plan.GroupLimit limit -> groupLimit(limit, DynamicFilter.through(limit, dynamicFilters));
             case Plan.Expand expand ->
-                pipeline(expand.input(), DynamicFilter.through(expand, dynamicFilters))
+                pipeline(expand.input(), DynamicFilter.toFirstColumns(expand.input(), dynamicFilters))
                         .then(binding.bind(expand));
             case Plan.Window window ->
                 pipeline(window.input(), DynamicFilter.through(window, dynamicFilters))
                         .then(windowSteps(window));
             case Plan.Recursive recursive -> recursion(recursive);
             case Plan.WorkTable rows -> new Pipeline(new Pipeline.Replay(workTables.get(rows.id())));
+            case Plan.Apply apply -> apply(apply, DynamicFilter.toFirstColumns(apply.input(), dynamicFilters));
+            case Plan.Held rows -> new Pipeline(new Pipeline.Held(rows));
+            case Plan.Given rows -> new Pipeline(new Pipeline.Given(rows));
             case Plan.With with -> with(with);
             case Plan.Shared shared -> new Pipeline(new Pipeline.Replay(sharedTables.get(shared.id())));
             case Plan.UnionAll union ->
@@ -282,6 +285,16 @@ public final class PhysicalPlanner {
         int table = addTable(pipeline(recursive.seed(), List.of()), recursive.types(), List.of(), 0);
         workTables.put(recursive.id(), table);
         return new Pipeline(new Pipeline.Recursion(table, pipeline(recursive.step(), List.of()), recursive.distinct()));
+    }
+
+    private Pipeline apply(Plan.Apply apply, List<DynamicFilter> dynamicFilters) {
+        List<Expr> columns = new ArrayList<>();
+        apply.input().types().forEach(type -> columns.add(new Expr.Ref(columns.size(), type)));
+        int width = columns.size();
+        columns.add(apply.reached());
+        columns.addAll(apply.values());
+        return new Pipeline(new Pipeline.Apply(
+                pipeline(new Plan.Project(apply.input(), columns), dynamicFilters), width, apply.call()));
     }
 
     private Pipeline with(Plan.With with) {

@@ -5,6 +5,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ScanSpec;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Rows from a source, passed through steps. */
 public record Pipeline(Source source, List<Step> steps) {
-    public sealed interface Source permits Scan, Values, Union, Replay, TopNPushdown, Recursion {}
+    public sealed interface Source permits Scan, Values, Union, Replay, TopNPushdown, Recursion, Apply, Held, Given {}
 
     /**
      * @param keys filters that may be left out, since the joins that they come from compare the real keys
@@ -49,6 +50,16 @@ public record Pipeline(Source source, List<Step> steps) {
     /** As {@link Plan.Recursive}. The table's pipeline is the seed, and the step reads the last round's rows as that table. */
     @Tag(10)
     public record Recursion(int table, Pipeline step, boolean distinct) implements Source {}
+
+    /** As {@link Plan.Apply}. The input gives so many columns of its own, then whether the row reaches the subquery, then its values. */
+    @Tag(11)
+    public record Apply(Pipeline input, int width, Plan.Apply.Call call) implements Source {}
+
+    @Tag(12)
+    public record Held(Plan.Held rows) implements Source {}
+
+    @Tag(13)
+    public record Given(Plan.Given rows) implements Source {}
 
     Pipeline(Source source) {
         this(source, List.of());

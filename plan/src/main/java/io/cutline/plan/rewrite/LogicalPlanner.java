@@ -3,55 +3,94 @@ package io.cutline.plan.rewrite;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 
 /** Plans a bound query. */
 public final class LogicalPlanner {
-    private final Sharing sharing;
     private final Copies copies = new Copies();
-    private final Trimmer trimmer = new Trimmer();
-    private final List<Plan> subqueries = new ArrayList<>();
-    private final IdentityHashMap<Node, Integer> subqueryNumbers = new IdentityHashMap<>();
-    private final List<Plan> shared = new ArrayList<>();
-    private final IdentityHashMap<Node, Plan> references = new IdentityHashMap<>();
+    private final List<Unit> routines = new ArrayList<>();
+    private final IdentityHashMap<Node, Integer> routineNumbers = new IdentityHashMap<>();
+    private final Set<Trimmer.PartColumn> wantedOfRoutines = new HashSet<>();
 
-    private LogicalPlanner(Node query) {
-        sharing = new Sharing(query);
-    }
+    private LogicalPlanner() {}
 
     /** A large statement needs a deep stack. */
     public static Plan plan(Node query) {
-        LogicalPlanner planner = new LogicalPlanner(query);
-        Plan body = planner.trimmer.trim(planner.planTree(query));
-        // A shared plan reads only those before it, so what is wanted of each is known by its turn.
-        for (int id = planner.shared.size() - 1; id >= 0; id--) {
-            planner.shared.set(id, planner.trimmer.trimShared(id, planner.shared.get(id)));
-        }
-        return planner.subqueries.isEmpty() && planner.shared.isEmpty()
-                ? body
-                : new Plan.With(planner.subqueries, planner.shared, body);
+        return new LogicalPlanner().whole(query);
     }
 
-    private int subqueryNumber(Node node) {
-        if (!subqueryNumbers.containsKey(node)) {
-            Plan plan = trimmer.trim(planTree(node));
-            subqueryNumbers.put(node, subqueries.size());
-            subqueries.add(plan);
+    private Plan whole(Node query) {
+        Unit main = new Unit(query);
+        Plan body = main.trimmer.trim(main.body);
+        Plan[] trimmed = new Plan[routines.size()];
+        // A routine calls only those before it, so what is wanted of each is known by its turn.
+        for (int id = trimmed.length - 1; id >= 0; id--) {
+            Unit routine = routines.get(id);
+            trimmed[id] = routine.around(routine.trimmer.trimRoutine(id, routine.body), List.of());
         }
-        return subqueryNumbers.get(node);
+        return main.around(body, List.of(trimmed));
     }
 
-    private Plan reference(Node node) {
-        if (!references.containsKey(node)) {
-            Plan plan = planTree(node);
-            references.put(node, new Plan.Shared(shared.size(), plan.types()));
-            shared.add(plan);
-        }
-        return references.get(node);
-    }
+    /** The query or one of its routines, each run of which has constants and shared rows of its own. */
+    private final class Unit implements PredicatePushdown.Parts {
+        private final Sharing sharing;
+        private final Trimmer trimmer = new Trimmer(wantedOfRoutines);
+        private final List<Plan> subqueries = new ArrayList<>();
+        private final IdentityHashMap<Node, Integer> subqueryNumbers = new IdentityHashMap<>();
+        private final List<Plan> shared = new ArrayList<>();
+        private final IdentityHashMap<Node, Plan> references = new IdentityHashMap<>();
+        private final Plan body;
 
-    private Plan planTree(Node tree) {
-        return new PredicatePushdown(sharing, copies, this::reference, this::subqueryNumber).root(tree);
+        Unit(Node tree) {
+            sharing = new Sharing(tree);
+            body = planTree(tree);
+        }
+
+        Plan around(Plan trimmedBody, List<Plan> itsRoutines) {
+            // As with routines.
+            for (int id = shared.size() - 1; id >= 0; id--) {
+                shared.set(id, trimmer.trimShared(id, shared.get(id)));
+            }
+            return subqueries.isEmpty() && shared.isEmpty() && itsRoutines.isEmpty()
+                    ? trimmedBody
+                    : new Plan.With(subqueries, shared, itsRoutines, trimmedBody);
+        }
+
+        @Override
+        public int subqueryNumber(Node node) {
+            if (!subqueryNumbers.containsKey(node)) {
+                Plan plan = trimmer.trim(planTree(node));
+                subqueryNumbers.put(node, subqueries.size());
+                subqueries.add(plan);
+            }
+            return subqueryNumbers.get(node);
+        }
+
+        @Override
+        public Plan reference(Node node) {
+            if (!references.containsKey(node)) {
+                Plan plan = planTree(node);
+                references.put(node, new Plan.Shared(shared.size(), plan.types()));
+                shared.add(plan);
+            }
+            return references.get(node);
+        }
+
+        @Override
+        public int routineNumber(Node node) {
+            if (!routineNumbers.containsKey(node)) {
+                Unit routine = new Unit(node);
+                routineNumbers.put(node, routines.size());
+                routines.add(routine);
+            }
+            return routineNumbers.get(node);
+        }
+
+        private Plan planTree(Node tree) {
+            return new PredicatePushdown(sharing, copies, this).root(tree);
+        }
     }
 }

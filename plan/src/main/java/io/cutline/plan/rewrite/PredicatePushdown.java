@@ -21,7 +21,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 
 /**
  * Turns algebra into a plan, and variables into positions, in one pass from the top. Each condition is carried down as far
@@ -58,21 +57,24 @@ final class PredicatePushdown {
      */
     private record Input(BitSet variables, boolean isDomain, Function<List<Expr>, Planned> where) {}
 
+    /** Plans the subtrees that run by themselves. */
+    interface Parts {
+        /** What stands for a shared subtree. */
+        Plan reference(Node shared);
+
+        int subqueryNumber(Node constant);
+
+        int routineNumber(Node routine);
+    }
+
     private final Sharing sharing;
     private final Copies copies;
-    private final Function<Node, Plan> reference;
-    private final ToIntFunction<Node> subqueryNumber;
+    private final Parts parts;
 
-    /**
-     * @param reference gives what stands for a shared subtree
-     * @param subqueryNumber numbers a constant subtree
-     */
-    PredicatePushdown(
-            Sharing sharing, Copies copies, Function<Node, Plan> reference, ToIntFunction<Node> subqueryNumber) {
+    PredicatePushdown(Sharing sharing, Copies copies, Parts parts) {
         this.sharing = sharing;
         this.copies = copies;
-        this.reference = reference;
-        this.subqueryNumber = subqueryNumber;
+        this.parts = parts;
     }
 
     /** Plans this node itself, even if it is shared. */
@@ -87,11 +89,11 @@ final class PredicatePushdown {
         }
         return sharing.isConstant(node)
                 ? project(below -> operator(Node.oneRow(), below), subresults(node), node.columns(), conditions)
-                : leaf(node, reference.apply(node), conditions);
+                : leaf(node, parts.reference(node), conditions);
     }
 
     private List<Expr> subresults(Node constant) {
-        int number = subqueryNumber.applyAsInt(constant);
+        int number = parts.subqueryNumber(constant);
         List<Ref> columns = constant.columns();
         return Lists.map(
                 Trimmer.first(columns.size()),
@@ -127,6 +129,13 @@ final class PredicatePushdown {
             case Node.Expand expand -> expand(expand, conditions);
             case Node.Window window -> window(window, conditions);
             case Node.Recursive recursive -> recursive(recursive, conditions);
+            case Node.Apply apply -> apply(apply, conditions);
+            case Node.Held held -> {
+                int routine = parts.routineNumber(held.rows());
+                List<Type> types = Lists.map(held.columns(), Ref::type);
+                yield leaf(held, new Plan.Held(routine, Lists.map(held.variables(), Ref::index), types), conditions);
+            }
+            case Node.Given rows -> leaf(rows, new Plan.Given(Lists.map(rows.columns(), Ref::type)), conditions);
             case Node.WorkTable rows ->
                 leaf(rows, new Plan.WorkTable(rows.id(), Lists.map(rows.columns(), Ref::type)), conditions);
         };
@@ -230,7 +239,7 @@ final class PredicatePushdown {
     private static Planned project(
             Function<List<Expr>, Planned> input, List<Expr> values, List<Ref> columns, List<Expr> conditions) {
         ColumnLayout output = new ColumnLayout(columns);
-        return inline(Lists.map(conditions, condition -> Exprs.remap(condition, output::position)), values)
+        return inline(Lists.map(conditions, output::resolve), values)
                 .map(below -> project(input.apply(Exprs.conjuncts(Exprs.and(below))), values, columns))
                 .orElseGet(() -> filter(project(input.apply(List.of()), values, columns), conditions));
     }
@@ -368,6 +377,27 @@ final class PredicatePushdown {
         return Optional.empty();
     }
 
+    /** With its filter it counts as one level, as does the semi join in whose place it stands. */
+    private Planned apply(Node.Apply apply, List<Expr> conditions) {
+        BitSet results = Terms.variables(apply.results());
+        Predicate<Expr> stays = condition -> Terms.reads(condition, results);
+        Planned input = plan(apply.input(), Lists.filter(conditions, stays.negate()));
+        Node.Apply.Call call = apply.call();
+        Plan plan = new Plan.Apply(
+                input.plan(),
+                byPosition(apply.reached(), input.layout()),
+                Lists.map(apply.values(), value -> byPosition(value, input.layout())),
+                new Plan.Apply.Call(
+                        call.kind(),
+                        Lists.map(call.variables(), Ref::index),
+                        parts.routineNumber(call.forOne()),
+                        call.forMany().map(parts::routineNumber),
+                        Lists.map(apply.results(), Ref::type)));
+        ColumnLayout layout = new ColumnLayout(Lists.concat(input.layout().columns(), apply.results()));
+        List<Expr> after = Lists.filter(conditions, stays);
+        return filter(new Planned(plan, layout, input.depth() + (after.isEmpty() ? 1 : 0)), after);
+    }
+
     private Planned recursive(Node.Recursive recursive, List<Expr> conditions) {
         Planned seed = inOrder(plan(recursive.seed(), List.of()), recursive.seed());
         Planned step = inOrder(plan(recursive.step(), List.of()), recursive.step());
@@ -383,7 +413,7 @@ final class PredicatePushdown {
     }
 
     private static Expr byPosition(Expr overVariables, ColumnLayout layout) {
-        return shallow(Exprs.remap(overVariables, layout::position));
+        return shallow(layout.resolve(overVariables));
     }
 
     private static Expr shallow(Expr expr) {

@@ -39,9 +39,16 @@ final class Trimmer {
         }
     }
 
-    private record SharedColumn(int id, int column) {}
+    /** Of a shared plan or a routine. */
+    record PartColumn(int id, int column) {}
 
-    private final Set<SharedColumn> wantedOfShared = new HashSet<>();
+    private final Set<PartColumn> wantedOfShared = new HashSet<>();
+    private final Set<PartColumn> wantedOfRoutines;
+
+    /** @param wantedOfRoutines is added to, since routines belong to the whole statement */
+    Trimmer(Set<PartColumn> wantedOfRoutines) {
+        this.wantedOfRoutines = wantedOfRoutines;
+    }
 
     Plan trim(Plan plan) {
         return exactly(plan, first(plan.types().size()));
@@ -49,9 +56,18 @@ final class Trimmer {
 
     /** Once all that read a shared plan are trimmed. Its columns keep their places, but those that none wants are NULL. */
     Plan trimShared(int id, Plan plan) {
+        return trimPart(id, plan, wantedOfShared);
+    }
+
+    /** Likewise. */
+    Plan trimRoutine(int id, Plan plan) {
+        return trimPart(id, plan, wantedOfRoutines);
+    }
+
+    private Plan trimPart(int id, Plan plan, Set<PartColumn> allWanted) {
         List<Type> types = plan.types();
         List<Integer> wanted =
-                Lists.filter(first(types.size()), column -> wantedOfShared.contains(new SharedColumn(id, column)));
+                Lists.filter(first(types.size()), column -> allWanted.contains(new PartColumn(id, column)));
         Plan trimmed = exactly(plan, wanted);
         return wanted.size() == types.size()
                 ? trimmed
@@ -124,10 +140,16 @@ final class Trimmer {
                         new Plan.Recursive(
                                 recursive.id(), trim(recursive.seed()), trim(recursive.step()), recursive.distinct()),
                         first(recursive.types().size()));
-            case Plan.WorkTable rows -> new Trimmed(rows, first(rows.types().size()));
+            case Plan.WorkTable _, Plan.Given _ ->
+                new Trimmed(plan, first(plan.types().size()));
+            case Plan.Apply apply -> apply(apply, wanted);
+            case Plan.Held held -> {
+                wanted.forEach(column -> wantedOfRoutines.add(new PartColumn(held.routine(), column)));
+                yield new Trimmed(held, first(held.types().size()));
+            }
             // Its other uses may want other columns.
             case Plan.Shared shared -> {
-                wanted.forEach(column -> wantedOfShared.add(new SharedColumn(shared.id(), column)));
+                wanted.forEach(column -> wantedOfShared.add(new PartColumn(shared.id(), column)));
                 yield new Trimmed(shared, first(shared.types().size()));
             }
             case Plan.With _ -> throw new IllegalArgumentException("each part is trimmed by itself");
@@ -229,6 +251,26 @@ final class Trimmer {
                         Lists.map(calls, call -> call.moved(input::at)),
                         window.cutoff()),
                 results);
+    }
+
+    private Trimmed apply(Plan.Apply apply, List<Integer> wanted) {
+        int width = apply.input().types().size();
+        Plan.Apply.Call call = apply.call();
+        List<Integer> results = Lists.map(Lists.filter(wanted, column -> column >= width), column -> column - width);
+        if (results.isEmpty() && call.kind() == Plan.Apply.Kind.VALUE) {
+            return trim(apply.input(), wanted);
+        }
+        // After the results comes the outer row's number.
+        for (int column : Lists.concat(results, List.of(call.types().size()))) {
+            wantedOfRoutines.add(new PartColumn(call.forOne(), column));
+            call.forMany().ifPresent(routine -> wantedOfRoutines.add(new PartColumn(routine, column)));
+        }
+        List<Expr> read = Lists.concat(apply.values(), List.of(apply.reached()));
+        Trimmed input = trim(apply.input(), plus(Lists.filter(wanted, column -> column < width), read));
+        return widened(
+                input,
+                new Plan.Apply(input.plan(), input.move(apply.reached()), Lists.map(apply.values(), input::move), call),
+                Lists.map(first(call.types().size()), column -> width + column));
     }
 
     /** An operator that gives the columns of its input, and then these of its own old ones. */

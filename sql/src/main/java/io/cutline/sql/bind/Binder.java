@@ -59,9 +59,10 @@ public final class Binder {
             BaseTables tables,
             List<Type> parameters,
             Zone zone,
+            boolean rowByRow,
             MemoryAccount memory) {
         this.memory = memory;
-        this.workspace = new Workspace(memory);
+        this.workspace = new Workspace(memory, rowByRow);
         this.catalog = new CatalogBinder(this, name -> tables.find(name, state));
         this.state = state;
         this.effects = new EffectBinder(query);
@@ -72,6 +73,7 @@ public final class Binder {
 
     /**
      * @param parameters a type for each parameter of the query, UNKNOWN for one to infer
+     * @param rowByRow as in {@link Workspace}
      * @param memory is charged, a little at a time, for what binding and planning take
      */
     public static Bound bind(
@@ -80,8 +82,9 @@ public final class Binder {
             Zone zone,
             ClusterState state,
             BaseTables tables,
+            boolean rowByRow,
             MemoryAccount memory) {
-        Binder binder = new Binder(query, state, tables, parameters, zone, memory);
+        Binder binder = new Binder(query, state, tables, parameters, zone, rowByRow, memory);
         Output output = binder.finish(new QueryBinder(binder).query(query, Scope.OUTERMOST, Reader.CLIENT));
         Node rows = output.rows();
         List<Column> columns = IntStream.range(0, output.names().size())
@@ -97,7 +100,8 @@ public final class Binder {
                 Map.copyOf(binder.aliases),
                 binder.typing.usesZone(),
                 binder.catalog.isRead(),
-                binder.effects.effects());
+                binder.effects.effects(),
+                binder.workspace.subqueryRisk());
     }
 
     Typing typing() {

@@ -4,6 +4,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.plan.algebra.Node;
+import io.cutline.plan.algebra.SubqueryRisk;
 import java.util.List;
 import java.util.Map;
 
@@ -27,4 +28,5 @@ public record Bound(
         Map<String, String> aliases,
         boolean usesZone,
         boolean readsCatalog,
-        List<Effect> effects) {}
+        List<Effect> effects,
+        SubqueryRisk subqueryRisk) {}

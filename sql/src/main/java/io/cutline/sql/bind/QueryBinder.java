@@ -94,11 +94,9 @@ final class QueryBinder {
         Scope scope = outer.nest(queries);
         for (Query.With with : definitions) {
             Output output = binder.finish(with.recursive() ? recursive(with, scope) : query(with.query(), scope));
-            Output named = new Output(output.rows(), renamed(output.names(), with.name()), output.objects());
             // A single use has none to agree with, and so its guards may enter it.
-            if (with.mentions() > 1) {
-                workspace.pin(named.rows());
-            }
+            Node rows = with.mentions() > 1 ? workspace.pinned(output.rows()) : output.rows();
+            Output named = new Output(rows, renamed(output.names(), with.name()), output.objects());
             if (queries.put(with.name().table(), named) != null) {
                 throw new SqlException(
                         ErrorCode.DUPLICATE_ALIAS,

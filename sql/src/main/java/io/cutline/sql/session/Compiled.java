@@ -9,6 +9,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.algebra.SubqueryRisk;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.PlanSize;
 import io.cutline.plan.rewrite.LogicalPlanner;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 
 /**
  * A planned query, with what it takes to run it. Any number of sessions may share it, unless it reads the catalog.
@@ -46,6 +48,7 @@ record Compiled(
         boolean readsCatalog,
         Set<String> baseTables,
         List<Effect> effects,
+        SubqueryRisk subqueryRisk,
         long extraBytes) {
     /** An estimate of what an ordinary plan takes for each token of its statement. */
     static final int BYTES_PER_TOKEN = 128;
@@ -71,6 +74,7 @@ record Compiled(
             Zone zone,
             ClusterState state,
             BaseTables tables,
+            boolean rowByRow,
             MemoryAccount memory) {
         Statement.Read read = (Statement.Read) Parser.parse(tokens);
         int mentioned = tokens.stream()
@@ -84,7 +88,8 @@ record Compiled(
             found.add(name);
             return tables.find(name, readable);
         };
-        Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), zone, state, noting, memory);
+        Bound bound =
+                Binder.bind(read.query(), Lists.concat(declared, undeclared), zone, state, noting, rowByRow, memory);
         if (read.mode() == Statement.Mode.EXPLAIN_ANALYZE && !bound.effects().isEmpty()) {
             throw ErrorCode.UNSUPPORTED.error("EXPLAIN ANALYZE of pg_cancel_backend or set_config is not supported");
         }
@@ -106,11 +111,22 @@ record Compiled(
                 bound.readsCatalog(),
                 Set.copyOf(found),
                 read.mode() == Statement.Mode.RUN ? bound.effects() : List.of(),
+                bound.subqueryRisk(),
                 Math.max(0, bytes - (long) BYTES_PER_TOKEN * tokens.size()));
     }
 
     private static long lengthOfNames(List<Column> columns) {
         return columns.stream().mapToLong(column -> column.name().length()).sum();
+    }
+
+    /** Whether another plan of the same statement was made for the same indices, and so means the same. */
+    boolean meansTheSameAs(Compiled other) {
+        Function<IndexInfo, Object> identity = index -> List.of(index.uuid(), index.mapping());
+        return Lists.map(indices, identity).equals(Lists.map(other.indices, identity))
+                && aliases.equals(other.aliases)
+                && columns.equals(other.columns)
+                && parameterTypes.equals(other.parameterTypes)
+                && settings.equals(other.settings);
     }
 
     /** Whether it holds the catalog's rows about which indices and fields there are. */

@@ -37,7 +37,7 @@ final class Compiler {
             EnumSet.of(ErrorCode.INDEX_NOT_FOUND, ErrorCode.UNDEFINED_COLUMN, ErrorCode.UNAVAILABLE);
 
     /** @param lifted the values of the parameters that stand for literals. Either all do or none */
-    record Planned(Compiled compiled, List<Expr.Literal> lifted) {
+    record Planned(Compiled compiled, List<Expr.Literal> lifted, Shape shape) {
         List<Type> parameterTypes() {
             return lifted.isEmpty() ? compiled.parameterTypes() : List.of();
         }
@@ -77,20 +77,38 @@ final class Compiler {
         return new Compiler(view, itsTables, Optional.of(names -> itsTables.asking(everywhere, names)), this);
     }
 
-    /** A planner's thread must not wait for other nodes, so a query that turns out to list their activity is planned twice. */
     Planned compile(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
-        Planned planned = compileFromMemory(tokens, declared, zone, watch);
+        return withActivityIfNeeded(compiler -> compiler.compileFromMemory(tokens, declared, zone, watch), watch);
+    }
+
+    /** A plan that runs each subquery only for the rows that reach it. Empty if there is none, or the indices have since changed. */
+    Optional<Compiled> rowByRow(Planned first, CancellationToken watch) {
+        try {
+            Shape shape = first.shape().takenRowByRow();
+            return Optional.of(withActivityIfNeeded(compiler -> compiler.plan(shape, catalog.state(), watch), watch)
+                            .compiled())
+                    .filter(first.compiled()::meansTheSameAs);
+        } catch (CutlineException e) {
+            if (e.code() != ErrorCode.TOO_COMPLEX && e.code() != ErrorCode.UNSUPPORTED) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** A planner's thread must not wait for other nodes, so a query that turns out to list their activity is planned twice. */
+    private Planned withActivityIfNeeded(Function<Compiler, Planned> planning, CancellationToken watch) {
+        Planned planned = planning.apply(this);
         if (planned.compiled().baseTables().isEmpty()
                 || Collections.disjoint(planned.compiled().baseTables(), NodeTables.REMOTE)
                 || withActivity.isEmpty()) {
             return planned;
         }
-        return new Compiler(
-                        catalog,
-                        watch.await(withActivity.get().apply(planned.compiled().baseTables())),
-                        Optional.empty(),
-                        this)
-                .compile(tokens, declared, zone, watch);
+        return planning.apply(new Compiler(
+                catalog,
+                watch.await(withActivity.get().apply(planned.compiled().baseTables())),
+                Optional.empty(),
+                this));
     }
 
     /** A name that is unknown here may have been created through another node a moment ago, so it asks before refusing. */
@@ -137,7 +155,7 @@ final class Compiler {
         Supplier<Compiled> planning =
                 () -> cached(key, shape.zone(), state).orElseGet(() -> planAndKeep(key, shape, state));
         Compiled compiled = cached(key, shape.zone(), state).orElseGet(() -> planners.run(planning, watch));
-        return new Planned(compiled, shape.values(compiled.parameterTypes()));
+        return new Planned(compiled, shape.values(compiled.parameterTypes()), shape);
     }
 
     private Optional<Compiled> cached(String key, Zone zone, ClusterState state) {
@@ -179,6 +197,7 @@ final class Compiler {
                     shape.zone(),
                     state,
                     tables,
+                    shape.rowByRow(),
                     more -> reservation.cover(bytes.addAndGet(more)));
         } catch (StackOverflowError _) {
             throw ErrorCode.TOO_COMPLEX.error("the statement nests too deeply");

@@ -6,6 +6,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.plan.algebra.SubqueryRisk;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.ResultTypeChanged;
 import io.cutline.sql.parse.Token;
@@ -13,6 +14,7 @@ import io.cutline.sql.session.Compiler.Planned;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A query, which is planned again whenever one of its indices, or the session's time zone, has changed. */
 final class PreparedQuery implements Prepared {
@@ -62,6 +64,14 @@ final class PreparedQuery implements Prepared {
 
     Planned planned() {
         return planned;
+    }
+
+    /** For the plan that it has at present. */
+    Supplier<Optional<Compiled>> rowByRow(CancellationToken watch) {
+        Planned first = planned;
+        return () -> first.compiled().subqueryRisk() == SubqueryRisk.NONE
+                ? Optional.empty()
+                : compiler.rowByRow(first, watch);
     }
 
     /** Notes that it was planned in this transaction, knowing of every field that had been acknowledged. */

@@ -13,6 +13,7 @@ import io.cutline.core.memory.Memory;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
+import io.cutline.plan.algebra.SubqueryRisk;
 import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
 import io.cutline.sql.parse.Statement;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Starts one session's queries, and keeps track of those that are open. */
 final class Queries implements QueryResult.Owner {
@@ -85,7 +87,7 @@ final class Queries implements QueryResult.Owner {
             }
         }
         QueryResult result = new QueryResult(
-                run(query, values, snapshot),
+                run(query, values, snapshot, watch),
                 () -> runAtNewerCut(query, values, watch, compiled.columns()),
                 compiled.columns(),
                 new Effects(compiled.effects(), host, settings, transaction, watch),
@@ -95,7 +97,7 @@ final class Queries implements QueryResult.Owner {
         return compiled.mode() == Statement.Mode.RUN ? result : analyzed(result);
     }
 
-    private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot) {
+    private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot, CancellationToken watch) {
         try {
             Engine.Query bound = bind(query.planned(), values, snapshot);
             // Literals that were lifted are still in the tokens, and a query that has any has no other values.
@@ -106,11 +108,22 @@ final class Queries implements QueryResult.Owner {
             LongConsumer answered = mayBeReplayed
                     ? cpuNanos -> host.recent().note(query.tokens(), parameters, zone, cpuNanos)
                     : _ -> {};
-            return new QueryResult.Run(host.engine().start(bound), snapshot, answered);
+            Supplier<Optional<Compiled>> rowByRow = query.rowByRow(watch);
+            return new QueryResult.Run(
+                    host.engine().start(bound),
+                    snapshot,
+                    answered,
+                    () -> rowByRow.get().map(compiled -> runAgain(bound, compiled, watch)));
         } catch (RuntimeException e) {
             snapshot.close();
             throw e;
         }
+    }
+
+    private Execution runAgain(Engine.Query first, Compiled compiled, CancellationToken watch) {
+        Runnable release = charge(compiled.extraBytes());
+        watch.onClose(_ -> release.run());
+        return host.engine().start(first.again(compiled.plan()));
     }
 
     /** Empty if the transaction is tied to its cut, or if the columns are no longer those that the client was told. */
@@ -124,7 +137,7 @@ final class Queries implements QueryResult.Owner {
             snapshot.close();
             return Optional.empty();
         }
-        return Optional.of(run(query, values, snapshot));
+        return Optional.of(run(query, values, snapshot, watch));
     }
 
     private Result analyzed(QueryResult result) {
@@ -232,7 +245,8 @@ final class Queries implements QueryResult.Owner {
                 snapshot.cut(),
                 cache,
                 dynamicFilterMode,
-                host.caller().limit(Limit.Resource.QUERY_MEMORY));
+                host.caller().limit(Limit.Resource.QUERY_MEMORY),
+                planned.compiled().subqueryRisk() == SubqueryRisk.ANY_TIME);
     }
 
     @Override

@@ -32,8 +32,18 @@ final class QueryResult implements Result {
      * The query at one cut.
      *
      * @param answered is told the CPU time, in nanoseconds, if it reaches the end of its rows
+     * @param rowByRow starts it again at the same cut, with each subquery run only for the rows that reach it, if it has any
      */
-    record Run(Execution execution, Snapshot snapshot, LongConsumer answered) implements AutoCloseable {
+    record Run(Execution execution, Snapshot snapshot, LongConsumer answered, Supplier<Optional<Execution>> rowByRow)
+            implements AutoCloseable {
+        /** It takes over the cut. It is too slow to be worth replaying, so the warm-up is not told of it. */
+        private Optional<Run> again() {
+            return rowByRow.get().map(second -> {
+                execution.close();
+                return new Run(second, snapshot, _ -> {}, Optional::empty);
+            });
+        }
+
         /** From any thread. The cut goes too, since the client of a forgotten cursor may never come back to close it. */
         void cancel(CutlineException reason) {
             try (snapshot) {
@@ -57,6 +67,7 @@ final class QueryResult implements Result {
     private final Owner owner;
     private Run run;
     private Supplier<Optional<Run>> rerun;
+    private boolean answering;
     private boolean closed;
     private boolean complete;
     private boolean suspended;
@@ -143,28 +154,34 @@ final class QueryResult implements Result {
             watch.check();
             next = watch.forClient(this::nextBatch);
         } while (next.isPresent() && next.get().rows() == 0);
-        rerun = NO_RERUN;
+        answering = true;
         if (next.isEmpty()) {
             run.answered().accept(stats().cpuNanos());
         }
         return next;
     }
 
-    /** The shards may have dropped the cut while this node was paused or cut off, and so could not lease it. */
     private Optional<Batch> nextBatch() {
-        try {
-            return run.execution().next();
-        } catch (CutlineException e) {
-            if (e.code() != ErrorCode.CUT_UNAVAILABLE) {
-                throw e;
+        while (true) {
+            try {
+                return run.execution().next();
+            } catch (CutlineException e) {
+                run = (answering ? Optional.<Run>empty() : runAfter(e.code())).orElseThrow(() -> e);
+                watch.onCancel(run::cancel);
             }
-            Run failed = run;
-            run = rerun.get().orElseThrow(() -> e);
-            rerun = NO_RERUN;
-            failed.close();
-            watch.onCancel(run::cancel);
-            return run.execution().next();
         }
+    }
+
+    private Optional<Run> runAfter(ErrorCode failure) {
+        if (failure.isAboutValues()) {
+            // A subquery that is joined is computed for more rows than reach it.
+            return run.again();
+        }
+        // The shards may have dropped the cut while this node was paused or cut off, and so could not lease it.
+        Optional<Run> atNewerCut = failure == ErrorCode.CUT_UNAVAILABLE ? rerun.get() : Optional.empty();
+        rerun = NO_RERUN;
+        atNewerCut.ifPresent(_ -> run.close());
+        return atNewerCut;
     }
 
     long heldBytes() {

@@ -23,9 +23,10 @@ import java.util.Set;
  * lifted, and the third fails to bind, after which the query is planned as written.
  *
  * @param literals what the parameters stand for
+ * @param rowByRow whether its subqueries are to run only for the rows that reach them
  * @param zone the session's, which the plan holds wherever it matters
  */
-record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literals, Zone zone) {
+record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literals, Zone zone, boolean rowByRow) {
     private static final Set<String> BEFORE = Set.of(
             "=", "<>", "<", "<=", ">", ">=", "like", "ilike", "between", "and", "date", "timestamp", "timestamptz");
     private static final Set<String> NOT_AFTER = Set.of("between", "in", "not");
@@ -33,7 +34,7 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
 
     /** The query as it is. */
     static Shape unlifted(List<Token> tokens, List<Type> declared, Zone zone) {
-        return new Shape(tokens, declared, List.of(), zone);
+        return new Shape(tokens, declared, List.of(), zone, false);
     }
 
     /** The query must have no parameters of its own. */
@@ -54,7 +55,11 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
                 tokens.set(i, new Token(Kind.PARAMETER, Integer.toString(literals.size()), token.at()));
             }
         }
-        return new Shape(tokens, Lists.map(literals, Expr::type), literals, zone);
+        return new Shape(tokens, Lists.map(literals, Expr::type), literals, zone, false);
+    }
+
+    Shape takenRowByRow() {
+        return new Shape(tokens, declared, literals, zone, true);
     }
 
     /** Equal for statements that differ only in their constants, and rarely for others. It needs no parsing. */
@@ -74,7 +79,8 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
 
     /** Equal for shapes that mean the same, whatever their blanks, comments, case and zone. */
     String key() {
-        StringBuilder key = new StringBuilder(512).append(declared);
+        StringBuilder key =
+                new StringBuilder(512).append(rowByRow ? "row by row" : "").append(declared);
         for (Token token : tokens.subList(0, tokens.size() - 1)) {
             key.append((char) ('a' + Tags.of(token.kind())))
                     .append(token.text().length())

@@ -45,7 +45,13 @@ class GoldenTest {
     private String outcome(String query) {
         try {
             Compiled compiled = Compiled.of(
-                    Lexer.statements(query).getFirst(), List.of(), Zone.UTC, node.state(), BaseTables.NONE, _ -> {});
+                    Lexer.statements(query).getFirst(),
+                    List.of(),
+                    Zone.UTC,
+                    node.state(),
+                    BaseTables.NONE,
+                    false,
+                    _ -> {});
             return "gives " + Lists.map(compiled.columns(), column -> column.name() + " " + column.type())
                     + (compiled.parameterTypes().isEmpty() ? "" : " of " + compiled.parameterTypes())
                     + "\n" + PlanText.of(compiled.plan());

@@ -72,6 +72,8 @@ final class PlanText {
                 print(recursive.seed(), indent + "  ");
                 yield new Line("Recursive", input.apply(recursive.step()));
             }
+            case Plan.Apply _, Plan.Held _, Plan.Given _ ->
+                throw new AssertionError("a first plan joins its subqueries");
             case Plan.WorkTable rows -> new Line("WorkTable", Lists.map(rows.types(), Type::sqlName));
             case Plan.With with -> {
                 with.subqueries().forEach(each -> print(each, indent + "  "));
