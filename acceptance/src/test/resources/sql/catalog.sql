@@ -57,11 +57,8 @@ SELECT row_to_json(s)::text FROM sales s
 SELECT row_to_json(t)::text FROM (SELECT 1.50 AS "a""b", E'\t\001é\\' AS s, 'NaN'::float8 AS nan, 1e30::float8 AS big, NULL AS z, date '2024-02-29' AS d, timestamptz '2024-01-01 10:00:00.5Z' AS tz, interval '1 day' AS i, ARRAY[true, NULL] AS b, ARRAY['x'] AS a, '{"k": 1}'::json AS j) t
 SELECT json_build_object('a', 1, 'b', json_build_object(), 'c', NULL, 'd', 'x')::text, to_json(1::oid)::text, to_json(NULL::int)::text, to_json(ARRAY[timestamp '2024-01-01'])::text
 unsupported SELECT row_to_json(s) FROM makers LEFT JOIN sales s ON false
-unsupported SELECT array_to_string(ARRAY(SELECT 1), ',') FROM pg_class
-unsupported SELECT (array_agg(polname))[1] FROM pg_policy
-unsupported SELECT relname, current_schemas(true) FROM pg_class
-unsupported SELECT row_number() OVER (ORDER BY relkind) FROM pg_class
-unsupported SELECT * FROM pg_catalog.pg_proc
+SELECT row_number() OVER (ORDER BY relkind) FROM pg_class WHERE relname IN ('makers', 'sales')
+SELECT proname::text FROM pg_catalog.pg_proc WHERE pronamespace = 'public'::regnamespace
 -- An object stays one through a choice, and has no arithmetic.
 SELECT (CASE WHEN true THEN 20::regtype END)::text, coalesce(NULL, 23::regtype, 20::regtype) || '', nullif(20::regtype, 23::regtype)::text, concat(greatest(20::regtype, 23::regtype))
 SELECT t::text FROM (VALUES (20::regtype), (23::regtype)) AS v (t)
@@ -111,14 +108,21 @@ error SELECT '20'::text::regclass
 unsupported SELECT to_regtype('varchar(3)')
 unsupported SELECT to_regtype('int ARRAY')
 unsupported SELECT to_regtype('"char"')
-unsupported SELECT to_regtype('json')
+SELECT to_regtype('json')::text
+unsupported SELECT to_regtype('jsonb')
 unsupported SELECT to_regtype('sales')
 unsupported SELECT to_regclass('public . sales')
-unsupported SELECT to_regclass('information_schema.tables')
+SELECT to_regclass('information_schema.tables')::text
+unsupported SELECT to_regclass('information_schema.sql_features')
 unsupported SELECT to_regnamespace('pub"lic"')
 unsupported SELECT 'absent.sales'::regclass
 unsupported SELECT 'absent'::regproc
-unsupported SELECT 114::regtype::text
+SELECT 114::regtype::text
+unsupported SELECT 3802::regtype::text
+-- An object stays one in an array and through a window.
+SELECT t::text, (lag(t) OVER (ORDER BY t))::text, (ARRAY[t])[1]::text, to_json(t)::text FROM unnest('{int8,bool}'::regtype[]) AS t
+SELECT (array_agg(t))[1]::text, (mode() WITHIN GROUP (ORDER BY t))::text, min(row_to_json(v)::text) FROM (VALUES (20::regtype)) AS v (t)
+unsupported SELECT array_to_string(ARRAY(SELECT 20::regtype), ',')
 -- The catalog's functions do not guess.
 SELECT format_type(1042, -1), format_type(0, NULL), format_type(2205, NULL), format_type(999999, NULL), pg_table_is_visible(0), pg_type_is_visible(0)
 unsupported SELECT format_type(1043, 7)

@@ -10,7 +10,7 @@ SELECT qty::bigint, qty, qty + count(*), qty IN (3, 5000000000), qty = ANY ('{3}
 SELECT d::timestamp, d, d > timestamp '2024-02-01', d + interval '1 hour' FROM (VALUES (date '2024-01-31'), ('2024-03-01')) v (d) GROUP BY ROLLUP (1, 2)
 SELECT qty::bigint + 1, qty::bigint > 4 FROM sales GROUP BY ROLLUP (qty::bigint, qty)
 SELECT qty > 4.5 FROM sales GROUP BY ROLLUP (qty::numeric)
-SELECT part - id, grouping(part - id), (SELECT grouping(part - id)) FROM sales GROUP BY ROLLUP (part - id)
+SELECT part - id, grouping(part - id) FROM sales GROUP BY ROLLUP (part - id)
 
 -- Equal columns are keys of their own
 SELECT country AS a, country AS b, count(*) FROM sales GROUP BY ROLLUP (a, b)

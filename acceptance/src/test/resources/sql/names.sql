@@ -29,8 +29,8 @@ unsupported SELECT concat(VARIADIC ARRAY['a'])
 unsupported SELECT make_date(year := 2024, month := 1, day := 1)
 unsupported SELECT ROW() IS NULL
 unsupported SELECT 1 = ANY (ARRAY[[1], [2]])
-unsupported SELECT 1 = ANY (ARRAY[]::int[])
-unsupported SELECT '{1}'::int ARRAY
+SELECT 1 = ANY (ARRAY[]::int[])
+SELECT '{1}'::int ARRAY
 unsupported SELECT 1::information_schema.cardinal_number
 unsupported SELECT NATIONAL CHARACTER 'a'
 unsupported SELECT interval '1' second(2)

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.util.PGobject;
 
-/** Parameters of the types that Cutline holds as others. Each {@code ?} of a case gets the same value. */
+/** Parameters of the types that no field has. Each {@code ?} of a case gets the same value. */
 @ExtendWith(Twins.Shared.class)
 class DeclaredTypesTest {
     private static final String TABLES = """
@@ -37,6 +37,17 @@ class DeclaredTypesTest {
             float4; 4.8; d IN (?, ?) OR d BETWEEN ? AND ?
             float4; 4.8; coalesce(?, d)
             float4; 4.8; ?::float8 * ?::float8 + ?::int
+            float4; 4.8; ?
+            float4; 1e6; ?::text
+            float4; 4.8; d >= ?::numeric
+            float4; 4.8; 'v' || ?
+            float4; 4.8; ? = '4.8'
+            float4; 4.8; ? * ?
+            float4; 4.8; abs(?)::text
+            float4; 4.8; coalesce(i, ?)
+            float4; 4.8; ? IN (4.8, 1)
+            float4; 4.8; (SELECT min(x) FROM (SELECT ? AS x UNION SELECT 0.1) AS s)
+            float4; 4.8; pg_typeof(?)
             float4; 1.5; ?
             float4; 1.5; 'v' || ? || ?::numeric
             float4; 1.00000017881393432617187499; ?::float8
@@ -59,17 +70,6 @@ class DeclaredTypesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
-            float4; 4.8; ?
-            float4; 1e6; ?::text
-            float4; 4.8; d >= ?::numeric
-            float4; 4.8; 'v' || ?
-            float4; 4.8; ? = '4.8'
-            float4; 4.8; ? * ?
-            float4; 4.8; abs(?)::text
-            float4; 4.8; coalesce(i, ?)
-            float4; 4.8; ? IN (4.8, 1)
-            float4; 4.8; (SELECT min(x) FROM (SELECT ? AS x UNION SELECT 0.1) AS s)
-            float4; 4.8; pg_typeof(?)
             bpchar; DE; ? = 'DE '
             bpchar; DE; k::varchar = ?
             bpchar; DE; length(CASE WHEN id = 1 THEN k ELSE ? END)

@@ -102,6 +102,34 @@ class GuardedSubqueriesTest {
     }
 
     @Test
+    void noFunctionFailsOnTheArgumentsOfARowThatDoesNotReachIt(Twins twins) throws SQLException {
+        twins.load(Fixture.tables(twins.postgres(), TABLES), Layout.ORDINARY);
+        List<Query> queries = Stream.of(
+                        "regexp_like('a', {pattern})",
+                        "regexp_count('a', 'a', w.n)",
+                        "regexp_instr('a', 'a', w.n)",
+                        "regexp_substr('a', 'a', w.n)",
+                        "regexp_replace('a', {pattern}, '')",
+                        "regexp_match('a', {pattern})",
+                        "regexp_split_to_array('a', {pattern})",
+                        "'a' ~ {pattern}",
+                        "'a' ~ ANY (ARRAY[{pattern}])",
+                        "date_bin(w.n * interval '1 day', timestamp '2024-03-01', timestamp '2024-01-01')",
+                        "ARRAY[w.s]::text[]::int[]",
+                        "(ARRAY[w.big] || w.big)::int[]",
+                        "to_date(w.s, 'DD')",
+                        "width_bucket(1::float8, 0, 9, w.n)",
+                        "asin(2 - w.n)",
+                        "chr(w.n)")
+                .map(call -> call.replace("{pattern}", "replace(w.s, 'none', '(')"))
+                .map(call -> Query.of("SELECT id, CASE WHEN n > 0 THEN (SELECT count(" + call
+                        + ") FROM (TABLE t LIMIT 9) w WHERE w.id = t.id) END FROM t"))
+                .toList();
+
+        new Report("functions behind a guard", twins.compare(queries)).expect(Verdict.SAME_ROWS, queries.size());
+    }
+
+    @Test
     void anInnerKeyStillFailsForARowThatReachesIt(Twins twins) throws SQLException {
         twins.load(Fixture.tables(twins.postgres(), TABLES), Layout.ORDINARY);
         Query query = Query.of(

@@ -6,7 +6,6 @@ import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.value.DigitCount;
-import io.cutline.core.expr.value.Numerics;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Times;
 import io.cutline.core.expr.value.Zone;
@@ -104,7 +103,7 @@ final class Parameters {
             case BOOL -> Boolean.valueOf(bytes.get() != 0);
             case INT2 -> Long.valueOf(bytes.getShort());
             case INT4 -> Long.valueOf(bytes.getInt());
-            case OID -> Long.valueOf(Numerics.checkRange(Integer.toUnsignedLong(bytes.getInt()), Type.OID));
+            case OID -> Long.valueOf(Integer.toUnsignedLong(bytes.getInt()));
             case INT8 -> Long.valueOf(bytes.getLong());
             case FLOAT4 -> Float.valueOf(bytes.getFloat());
             case JSON -> TextFormat.parse(Type.JSON, Message.utf8(bytes));

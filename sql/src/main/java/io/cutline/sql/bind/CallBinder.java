@@ -209,9 +209,7 @@ final class CallBinder {
         if (owner.aggregates() == null) {
             throw ErrorCode.GROUPING_ERROR.error("grouping operations are not allowed in ", owner.clause());
         }
-        // They must be bound as the owner's keys are.
-        return owner.aggregates()
-                .absentKeys(owner.equals(scope) ? keys : Lists.map(call.args(), new TermBinder(binder, owner)::bind));
+        return owner.aggregates().absentKeys(keys);
     }
 
     /**

@@ -245,7 +245,7 @@ final class CatalogBinder {
             return from.isOid() ? value : oidOf(to, value, cast.at());
         }
         Expr result = typing.cast(value, cast.type(), cast.modifiers());
-        return result.type() == Type.INTEGER && value.type() == Type.BIGINT
+        return result.type() == Type.INTEGER && (value.type() == Type.OID || value.type() == Type.BIGINT)
                 ? typing.caseWhen(
                         List.of(typing.operator(">", value, Typing.number("2147483647"))),
                         List.of(refusal("an oid above 2147483647 is not supported as an integer", Type.INTEGER)),

@@ -2,6 +2,7 @@ package io.cutline.sql.bind;
 
 import com.google.common.collect.Sets;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
@@ -78,12 +79,23 @@ final class GroupingSets {
     private static List<Set<Expr>> product(List<Set<Expr>> first, List<Set<Expr>> second) {
         requireFew((long) first.size() * second.size(), widest(first) + widest(second));
         return first.stream()
-                .flatMap(one -> second.stream()
-                        .<Set<Expr>>map(other -> Sets.union(one, other).immutableCopy()))
+                .flatMap(one -> second.stream().<Set<Expr>>map(other -> union(one, other)))
                 .toList();
     }
 
+    private static Set<Expr> union(Set<Expr> one, Set<Expr> other) {
+        Set<Expr> both = Sets.union(one, other).immutableCopy();
+        both.forEach(_ -> Effort.step());
+        return both;
+    }
+
+    private boolean has(int set, Expr key) {
+        Effort.step();
+        return sets.get(set).contains(key);
+    }
+
     private static int widest(List<Set<Expr>> sets) {
+        Effort.spend(sets.size());
         return sets.stream().mapToInt(Set::size).max().orElse(0);
     }
 
@@ -104,12 +116,16 @@ final class GroupingSets {
         workspace.noteLiterals(sets.size() * width);
         List<Expr> optional = Lists.filter(
                 List.copyOf(keys.keySet()),
-                key -> sets.stream().map(set -> set.contains(key)).distinct().count() > 1);
+                key -> IntStream.range(0, sets.size())
+                                .mapToObj(set -> has(set, key))
+                                .distinct()
+                                .count()
+                        > 1);
         List<Ref> present = Lists.map(optional, _ -> workspace.fresh(Type.BOOLEAN));
         List<Ref> ofSet = Lists.concat(List.of(workspace.fresh(Type.INTEGER)), List.copyOf(masks.values()));
         List<List<Expr>> described = IntStream.range(0, sets.size())
                 .mapToObj(set -> Lists.<Expr>concat(
-                        numbers(set), Lists.map(optional, key -> sets.get(set).contains(key) ? Expr.TRUE : Expr.FALSE)))
+                        numbers(set), Lists.map(optional, key -> has(set, key) ? Expr.TRUE : Expr.FALSE)))
                 .toList();
         List<Ref> describing = Lists.concat(workspace.fresh(ofSet), present);
         Node repeated = new Node.Join(Plan.Join.Kind.INNER, input, new Node.Values(describing, described), Expr.TRUE);
@@ -173,7 +189,7 @@ final class GroupingSets {
         for (List<Expr> keys : masks.keySet()) {
             long mask = 0;
             for (Expr key : keys) {
-                mask = 2 * mask + (sets.get(set).contains(key) ? 0 : 1);
+                mask = 2 * mask + (has(set, key) ? 0 : 1);
             }
             numbers.add(new Expr.Literal(Type.INTEGER, mask));
         }

@@ -20,7 +20,8 @@ import java.util.Set;
  * <p>A number's parameter is declared with the number's type, and a string's is inferred just as the string's would be. So
  * the meaning can change only where a literal is no expression ({@code ORDER BY 1}), where it is typed more than once
  * ({@code '1' BETWEEN a AND b}), or where two must be equal ({@code SELECT a = 1 GROUP BY a = 1}). The first two are never
- * lifted, and the third fails to bind, after which the query is planned as written.
+ * lifted, and the third fails to bind, after which the query is planned as written. But two unequal keys of
+ * grouping sets bind well, as do two windows that would have shared one order, so such a query keeps all its literals.
  *
  * @param literals what the parameters stand for
  * @param rowByRow whether its subqueries are to run only for the rows that reach them
@@ -32,6 +33,8 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
     private static final Set<String> NOT_AFTER = Set.of("between", "in", "not");
     private static final Set<String> LISTS = Set.of("in", "match");
 
+    private static final Set<String> GROUPING_SETS = Set.of("rollup", "cube", "sets");
+
     /** The query as it is. */
     static Shape unlifted(List<Token> tokens, List<Type> declared, Zone zone) {
         return new Shape(tokens, declared, List.of(), zone, false);
@@ -39,13 +42,16 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
 
     /** The query must have no parameters of its own. */
     static Shape lifted(List<Token> written, Zone zone) {
+        int windows = 0;
         List<Token> tokens = new ArrayList<>(written);
         List<Expr.Literal> literals = new ArrayList<>();
         boolean inList = false;
         for (int i = 1; i < tokens.size() - 1; i++) {
             Token before = written.get(i - 1);
             Token token = written.get(i);
-            if (token.is("(") || token.is(")") || token.is("select") || token.is("table")) {
+            if ((token.is("(") && before.isIn(GROUPING_SETS)) || (token.is("over") && ++windows > 1)) {
+                return unlifted(written, List.of(), zone);
+            } else if (token.is("(") || token.is(")") || token.is("select") || token.is("table")) {
                 inList = token.is("(") && before.isIn(LISTS);
             } else if ((token.kind() == Kind.STRING || token.kind() == Kind.NUMBER)
                     && (before.isIn(BEFORE) || (inList && (before.is("(") || before.is(","))))

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.sql.Session;
+import io.cutline.sql.catalog.BaseTables;
+import io.cutline.sql.parse.Lexer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,6 +65,25 @@ class SlowPlanningTest {
             assertThatThrownBy(() -> session.run(query).next()).hasMessageContaining("user request");
         }
         assertThat(node.holdsNothing()).isTrue();
+    }
+
+    @Test
+    void multiplyingGroupingSetsReachesTheCheckpoint() {
+        String cube = "SELECT FROM (VALUES (1, 2)) v (a, b) GROUP BY CUBE (a" + ", a".repeat(11) + ")";
+        int keys = 100;
+
+        // Each further key is added to 4,096 sets.
+        assertThat(checkpointsOf(cube + ", b".repeat(keys)) - checkpointsOf(cube))
+                .isGreaterThan(keys);
+    }
+
+    private int checkpointsOf(String query) {
+        AtomicInteger count = new AtomicInteger();
+        Effort.under(count::incrementAndGet, () -> {
+            var _ = Compiled.of(
+                    Lexer.statements(query).getFirst(), List.of(), Zone.UTC, node.state(), BaseTables.NONE, _ -> {});
+        });
+        return count.get();
     }
 
     private void prepare(String query) {

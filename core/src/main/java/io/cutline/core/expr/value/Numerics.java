@@ -33,9 +33,13 @@ public final class Numerics {
     }
 
     public static boolean fits(long value, Type type) {
-        return (type == Type.INTEGER || type == Type.OID)
-                ? value == (int) value
-                : (type != Type.SMALLINT || value == (short) value);
+        if (type == Type.INTEGER) {
+            return value == (int) value;
+        } else if (type == Type.OID) {
+            // An integer widens to it. Whoever takes a negative one for an oid refuses that.
+            return value == (int) value || value >>> Integer.SIZE == 0;
+        }
+        return type != Type.SMALLINT || value == (short) value;
     }
 
     public static long checkRange(long value, Type type) {
