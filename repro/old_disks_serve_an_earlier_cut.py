@@ -39,6 +39,7 @@ with Cluster(6 + learner, "300m", "-Dcutline.cores=1 -Dcutline.keep_recent_queri
         assert r[0] != 400, r
         if r[0] == 200 and r[1]["rows"] != right[1]["rows"]: wrong = r
     say("before the loss:", brief(right), "; after it:", brief(r))
-    if not wrong and writer.is_alive(): print("could not stage: the group took no write in time"); sys.exit(2)
+    if not wrong and not writer.is_alive(): print("BUG: the group took a write before it was checked against the cuts"); sys.exit(1)
+    if not wrong and not any("has yet to show" in p for p in problems()): print("could not stage: the group has no leader:", problems()); sys.exit(2)
 if wrong: print(f"BUG: the sum at the last cut is {right[1]['rows']}, and the answer is {wrong[1]['rows']}"); sys.exit(1)
 print("ok")

@@ -377,6 +377,7 @@ class CutServiceTest {
         assertThatThrownBy(() -> acquire(world.wanted(false, "a", "b"), Duration.ofMillis(100)))
                 .hasMessageContaining("index [b] has lost writes")
                 .hasMessageEndingWith("accept-data-loss b");
+        assertThat(world.notedLosses).containsExactly("b");
         assertThat(acquire(world.wanted(true, "a"), Duration.ofSeconds(1)).cut().indices())
                 .hasSize(1);
     }

@@ -82,9 +82,9 @@ class StaleDiskTest {
         }
     }
 
-    /** What is left of bug 8a. The three disks are just as they were before those writes, when the group had to go on from them. */
+    /** Outside the fault model: every disk that had the writes goes back, and there is no witness. {@code KnownLossTest} has one. */
     @Test
-    void expectedToFailTwoOldDisksAndALaggingReplicaLoseWritesUnnoticed() throws IOException {
+    void twoOldDisksAndALaggingReplicaLookLikeAnEarlierPowerCut() throws IOException {
         try (TestGroup group = threeLedByA()) {
             group.stop("a", "b", "c");
             group.backUp("a");

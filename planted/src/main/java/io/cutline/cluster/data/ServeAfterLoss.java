@@ -1,0 +1,21 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.planted.StandIn;
+
+/** A group serves documents though it has lost writes. Without this, it would refuse them, and hide what a bug has done. */
+public final class ServeAfterLoss {
+    private ServeAfterLoss() {}
+
+    @StandIn(in = Clearance.class)
+    static boolean isMetBy(LedgerChecks.Floor floor, IndexInfo index, GroupInfo group, long[] seqNos, Lineage lineage) {
+        return true;
+    }
+
+    @StandIn(in = Command.NoteLoss.class)
+    static IndexInfo withLostWrites(IndexInfo index) {
+        return index;
+    }
+}
