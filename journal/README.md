@@ -41,6 +41,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Fields that are mapped late](late-fields.md)
 - [Taking in OpenSearch's indices](opensearch-indices.md). *Partly reversed: its coercions and arrays in [lossless-values](lossless-values.md).*
 - [A value is kept or refused](lossless-values.md)
+- [An alias is resolved as of the cut](aliases-at-the-cut.md)
 - [Updates merge by path](updates-by-path.md)
 - [Two stores made one](two-stores-made-one.md)
 - [What a light join costs](join-cpu.md). *Partly reversed: its projections were replaced in [node-projection](node-projection.md).*

@@ -70,3 +70,13 @@ either side, `pg_stat_activity` had no gap, and `cutline.recent_queries` had a r
 of the first bugs went unnoticed and were replaced. One was in a check that the asking node had already made. The other let a cursor's query work on past its deadline until the next
 fetch, which then failed: **no test shows that the work stops at the deadline itself**. Also not tested: the memory limit through relays and in partitioned joins,
 readiness with a lease but stale cuts, and the alerts against a running Prometheus.
+
+## Under the later rules for users
+
+Roles were written beside three fixes for users, and git joined them without a conflict. Each fix had to be extended by hand.
+
+| rule | what roles lacked | now |
+| --- | --- | --- |
+| [A change is judged when it is applied](bug-17-held-requests.md) | `ChangeAccess` named no author, and an author's roles did not count | It has one, with its roles' rights. The two older commands replay through it |
+| [No node goes by old users](bug-18-users-on-a-cut-off-node.md) | `REVOKE` was acknowledged at once, and a node that learned users from its peers kept its old roles | `Directory` waits, for REST and SQL alike, and roles travel with users |
+| A request is judged again after its body | The second judgement would have dropped the audit trail, and refused `/_ready` | Both go through `Trail` |

@@ -129,7 +129,7 @@ class DocumentApiTest {
                 {"index": {"_id": "2"}}
                 {"n": "one"}
                 {"index": {"_id": "3"}}
-                {"n": [1]}
+                {"n": [1, 2]}
                 {"index": {"_id": "4"}}
                 {"n":
                 {"index": {"_id": "5"}}
@@ -165,7 +165,7 @@ class DocumentApiTest {
             PUT    | /docs/_mapping             | {"properties": {"n": {"type": "keyword"}}}
             PUT    | /docs/_mapping             | {"dynamic": "runtime"}
             PUT    | /refused                   | {"mappings": {"dynamic_templates": [{"all": {"match": "*"}}]}}
-            PUT    | /refused                   | {"mappings": {"properties": {"a": {"type": "date", "format": "week_date"}}}}
+            PUT    | /refused                   | {"mappings": {"properties": {"a": {"type": "date", "format": "no_such_format"}}}}
             PUT    | /refused                   | {"mappings": {"properties": {"a": {"type": "long", "null_value": "none"}}}}
             PUT    | /refused                   | {"mappings": {"properties": {"a": {"type": "keyword", "normalizer": "lowercase"}}}}
             PUT    | /refused                   | {"mappings": {"properties": {"a": {"type": "scaled_float"}}}}
@@ -177,6 +177,7 @@ class DocumentApiTest {
             PUT    | /docs/_doc/bad             | ''
             PUT    | /docs/_doc/bad             | [1]
             PUT    | /docs/_doc/bad             | {"n": 1} trailing
+            PUT    | /docs/_doc/bad?routing=r   | {}
             PUT    | /docs/_doc/bad?pipeline=p  | {}
             PUT    | /docs/_doc/bad?refresh=yes | {}
             POST   | /docs/_count               | {"query": {"term": {"n": 1}}}

@@ -162,7 +162,8 @@ class OperatingTest {
                         .body())
                 .contains("57014", named);
         try (Connection connection = SecuredCluster.connect(
-                cluster.nodes.node(0).sql(), dan.jdbcParameters() + "&options=-c%20statement_timeout%3D20s")) {
+                cluster.nodes.node(0).sql(),
+                SecuredCluster.parameters(dan) + "&options=-c%20statement_timeout%3D20s")) {
             assertFails(connection, ENDLESS, "57014", named);
             rows(connection, "set statement_timeout = 0");
             assertThat(rows(connection, "show statement_timeout")).containsExactly("300ms");
@@ -220,7 +221,7 @@ class OperatingTest {
     void anyNodeListsOnesOwnQueriesAndAnAdminsListsAll() throws SQLException {
         Login hal = cluster.user("hal", "'parts': 'read'");
         Login ida = cluster.user("ida", "'*': 'read'");
-        try (Connection far = SecuredCluster.connect(cluster.nodes.node(2).sql(), hal.jdbcParameters())) {
+        try (Connection far = SecuredCluster.connect(cluster.nodes.node(2).sql(), SecuredCluster.parameters(hal))) {
             assertFails(far, "select nil as hals from parts", "42703", "nil");
             rows(far, "select 1 as hals");
             rows(far, "declare open cursor with hold for select n as hals from parts");

@@ -34,7 +34,7 @@ final class SettingsJson {
                     + "|analysis\\.(?!analyzer\\.default).+");
 
     /** No setting's is as long. A key is copied into each key below it. */
-    private static final int MAX_KEY_LENGTH = 128;
+    private static final int MAX_KEY_LENGTH = 96;
 
     private SettingsJson() {}
 

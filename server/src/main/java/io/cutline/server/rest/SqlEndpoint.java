@@ -84,8 +84,8 @@ public final class SqlEndpoint {
                 request.client().whenGone(session::cancel);
                 session.advanceTo(request.client().leastCut());
                 try {
-                    moveCharge(request, body, session);
-                    run(session, body, json);
+                    long bodyBytes = moveCharge(request, body, session);
+                    run(session, body, bodyBytes, json);
                 } finally {
                     // An error, too, can tell the client what a cut holds.
                     request.client().advanceTo(session.leastCut());
@@ -102,13 +102,15 @@ public final class SqlEndpoint {
     }
 
     /** A query runs for as long as its client likes, and must not keep writes out meanwhile by filling the memory for requests. */
-    private static void moveCharge(Request request, ObjectNode body, Session session) {
-        session.chargeParameters(COPIES_OF_A_BODY * request.body().length
-                + BYTES_PER_PARAMETER * body.path("params").size());
+    private static long moveCharge(Request request, ObjectNode body, Session session) {
+        long bytes = COPIES_OF_A_BODY * request.body().length
+                + BYTES_PER_PARAMETER * body.path("params").size();
+        session.chargeParameters(bytes);
         request.memory().close();
+        return bytes;
     }
 
-    private static void run(Session session, ObjectNode body, JsonGenerator json) throws IOException {
+    private static void run(Session session, ObjectNode body, long bodyBytes, JsonGenerator json) throws IOException {
         for (var setting : SETTINGS) {
             if (body.hasNonNull(setting.getKey())) {
                 session.set(setting.getValue(), body.get(setting.getKey()).asText());
@@ -123,11 +125,12 @@ public final class SqlEndpoint {
             throw ErrorCode.BAD_REQUEST.error(
                     "the query takes ", types.size(), " parameters, but ", params.size(), " were given");
         }
-        session.chargeParameters(IntStream.range(0, params.size())
-                .filter(i -> types.get(i).isArray())
-                .mapToLong(i ->
-                        DigitCount.bytesToRead(types.get(i), text(params.get(i)).length()))
-                .sum());
+        session.chargeParameters(bodyBytes
+                + IntStream.range(0, params.size())
+                        .filter(i -> types.get(i).isArray())
+                        .mapToLong(i -> DigitCount.bytesToRead(
+                                types.get(i), text(params.get(i)).length()))
+                        .sum());
         DigitCount digits = new DigitCount();
         List<Object> values = IntStream.range(0, params.size())
                 .mapToObj(i -> params.get(i).isNull()

@@ -44,6 +44,7 @@ class BulkParserTest {
                 "{\"index\":{\"_id\":\"\\ud800\"}}\n{}",
                 "{\"index\":{\"_id\":[1]}}\n{}",
                 "{\"index\":{\"_id\":\"1\",\"pipeline\":\"p\"}}\n{}",
+                "{\"index\":{\"_id\":\"1\",\"routing\":\"r\"}}\n{}",
                 "{\"index\":{\"_id\":\"1\",\"if_seq_no\":1}}\n{}",
                 "{\"index\":{\"_id\":\"1\"\n{\"delete\":{\"_id\":\"a source that looks like an action\"}}",
                 "{\"index\":{},\"delete\":{}}\n{}",
