@@ -81,7 +81,13 @@ class SlowPlanningTest {
         AtomicInteger count = new AtomicInteger();
         Effort.under(count::incrementAndGet, () -> {
             var _ = Compiled.of(
-                    Lexer.statements(query).getFirst(), List.of(), Zone.UTC, node.state(), BaseTables.NONE, _ -> {});
+                    Lexer.statements(query).getFirst(),
+                    List.of(),
+                    Zone.UTC,
+                    node.state(),
+                    BaseTables.NONE,
+                    false,
+                    _ -> {});
         });
         return count.get();
     }
