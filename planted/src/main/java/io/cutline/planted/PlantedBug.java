@@ -3,6 +3,7 @@ package io.cutline.planted;
 import io.cutline.cluster.data.ApplyResentWrites;
 import io.cutline.cluster.data.ServeAfterLoss;
 import io.cutline.cluster.data.SkipLogOnStart;
+import io.cutline.cluster.meta.ForgetLoss;
 import io.cutline.cluster.raft.TrustAnyDisk;
 import io.cutline.cluster.recovery.JoinAnyPeer;
 import io.cutline.cut.LatestDoesNotWait;
@@ -22,12 +23,12 @@ import java.util.Locale;
 public enum PlantedBug {
     NEWEST_READERS(NewestReaders.class),
     REWIND_TOO_FAR(RewindTooFar.class),
-    TRUST_ANY_DISK(TrustAnyDisk.class, JoinAnyPeer.class, ServeAfterLoss.class),
+    TRUST_ANY_DISK(TrustAnyDisk.class, JoinAnyPeer.class, ServeAfterLoss.class, ForgetLoss.class),
     APPLY_RESENT_WRITES(ApplyResentWrites.class),
     LATEST_DOES_NOT_WAIT(LatestDoesNotWait.class),
     SHARE_HELD_CUT(ShareHeldCut.class),
     RARE_CUTS(RareCuts.class),
-    SKIP_LOG_ON_START(SkipLogOnStart.class, ServeAfterLoss.class),
+    SKIP_LOG_ON_START(SkipLogOnStart.class, ServeAfterLoss.class, ForgetLoss.class),
     REUSE_UNPATCHED(ReuseUnpatched.class),
     NAMES_SURVIVE_RESTART(NamesSurviveRestart.class),
     NO_FAILOVER(NoFailover.class),

@@ -1,6 +1,5 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.planted.StandIn;
@@ -12,10 +11,5 @@ public final class ServeAfterLoss {
     @StandIn(in = Clearance.class)
     static boolean isMetBy(LedgerChecks.Floor floor, IndexInfo index, GroupInfo group, long[] seqNos, Lineage lineage) {
         return true;
-    }
-
-    @StandIn(in = Command.NoteLoss.class)
-    static IndexInfo withLostWrites(IndexInfo index) {
-        return index;
     }
 }
