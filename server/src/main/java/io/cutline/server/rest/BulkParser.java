@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -61,7 +60,7 @@ final class BulkParser {
             if (!parser.lineIsBlank()) {
                 memory.grow(ITEM_OVERHEAD_BYTES);
                 int start = parser.lineStart;
-                items.add(parser.item(memory::grow));
+                items.add(parser.item());
                 if (items.getLast() instanceof BulkItem.Valid valid) {
                     tally.accept(valid.index(), parser.lineEnd - start);
                 }
@@ -92,7 +91,7 @@ final class BulkParser {
             }
             int start = lineStart;
             int end = lineEnd;
-            if (end - start > ActionShape.MOST_BYTES || !(item(_ -> {}) instanceof BulkItem.Valid first)) {
+            if (end - start > ActionShape.MOST_BYTES || !(item() instanceof BulkItem.Valid first)) {
                 return false;
             }
             tally.accept(first.index(), lineEnd - start);
@@ -116,13 +115,11 @@ final class BulkParser {
         return false;
     }
 
-    /** @param charge is told the size of the copy that the item keeps of its document */
-    private BulkItem item(IntConsumer charge) {
+    private BulkItem item() {
         try (JsonParser line = parsers.createParser(body, lineStart, lineEnd - lineStart)) {
             String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;
             Action action = Action.labelled(label).orElseThrow(this::noAction);
             boolean hasSource = action != Action.DELETE && nextLine();
-            charge.accept(hasSource ? lineEnd - lineStart : 0);
             return item(action, line, hasSource ? lineBytes() : new byte[0]);
         } catch (IOException _) {
             throw noAction();

@@ -89,15 +89,9 @@ class BulkParserTest {
             ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
             parse(GOOD);
             long before = threads.getCurrentThreadAllocatedBytes();
-            BulkParser.parse(body, "default", new Budget(20 << 20).newShare(), (_, _) -> {});
+            BulkParser.parse(body, "default", new Budget(1 << 20).newShare(), (_, _) -> {});
             assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8L * body.length);
         }
-    }
-
-    @Test
-    void theCopiesOfDocumentsAreCharged() {
-        String bulk = ("{\"index\":{}}\n" + " ".repeat(1 << 20) + "{}\n").repeat(21);
-        assertThatThrownBy(() -> parse(bulk)).hasMessageContaining("cutline.memory");
     }
 
     @Test
@@ -110,7 +104,7 @@ class BulkParserTest {
 
     private static List<String> parse(String body) {
         return BulkParser.parse(
-                        body.getBytes(StandardCharsets.UTF_8), "default", new Budget(20 << 20).newShare(), (_, _) -> {})
+                        body.getBytes(StandardCharsets.UTF_8), "default", new Budget(1 << 20).newShare(), (_, _) -> {})
                 .stream()
                 .map(item -> switch (item) {
                     case BulkItem.Valid valid ->
