@@ -1,5 +1,8 @@
 # Time zones
 
+**Today a `date` field is a `timestamptz`.** It began as a `timestamp` with special rules, which "Which timestamps are UTC" and "Parameters" describe, and ba9da66c has.
+[The last section](#the-special-rules-were-wrong) says why they went.
+
 ## The problem
 
 The only zone was UTC. `SET TIME ZONE` refused any other, but a zone sent at connection was dropped, because pgjdbc sends its
@@ -59,3 +62,31 @@ the instant. A quoted literal still drops its offset, as in PostgreSQL.
 
 `TimeZonesTest`, the random calls in `America/St_Johns` and a test with psql were run against the build before this change, where 15 of 19
 tests in those classes failed. With it they found no difference from PostgreSQL 15.
+
+## The special rules were wrong
+
+**How it showed.** `date_trunc('month', at) = date_trunc('month', now())` found no rows in Berlin. The field was truncated in UTC and `now()` in the session's zone, so the two
+never met. pgjdbc always sends its zone, so every Java program outside UTC got 0 for "this month's orders". `repro/this_month_is_empty_outside_utc.py` shows it.
+
+**Why no test saw it.** `TimeZonesTest` rewrote each use of a field for PostgreSQL, to `at AT TIME ZONE 'UTC'`. It checked that the rules were kept, and could not tell that they were bad.
+The random joins ran only in UTC.
+
+**The wrong guess** was to take the field's type as given. All four options above kept `timestamp`.
+
+| option | against |
+| --- | --- |
+| Truncate a field in the session's zone, and keep `timestamp` | a third special rule. `at::date` would differ from the day that `at` shows, and drivers would still misread it |
+| Refuse a field beside a `timestamptz` outside UTC | refuses `at > now() - interval '1 hour'` for most Java programs |
+| **Make it a `timestamptz`** | programs see another type, and a field of bare days shows the day before west of Greenwich, as it would in PostgreSQL |
+
+Only the last was built. It deleted `Instants`, the reading of parameters by what they meet, and the two kinds of `timestamp` in JSON. Stored values are the same microseconds.
+
+**What had to follow.** Sessions outside UTC now take the paths with a zone for every field, and those had been slow or missing.
+
+- A `date` or `timestamp` beside a field is cast, and not the field. The cast folds when parameters are bound, so shards still get a range.
+- `ByPeriod` evaluated `date_trunc`, `extract` and `::date` once for each day of a batch, but only in UTC. It groups by the local day.
+- A comparison of `at::timestamp` or `at AT TIME ZONE z` gets a rough range first, as `at::date` did. For a region its slack is 2 days, from 15.
+- The wire's fast text for timestamps knew only UTC.
+- An untyped literal or parameter no longer makes a plan depend on the zone, since it is read at each run. A typed `timestamp '...'` does.
+
+**Evidence.** PostgreSQL's twin tables have `timestamptz` columns, and both get the same text in seven zones. The random joins and the repeated queries, which reach views, run odd seeds in `America/St_Johns`.

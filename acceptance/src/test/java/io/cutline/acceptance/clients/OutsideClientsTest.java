@@ -59,7 +59,7 @@ class OutsideClientsTest {
                 .require();
         assertThat(output)
                 .containsSubsequence(
-                        "country|count|min\nDE|2500|2024-01-01 00:00:00.25\nFR|2500|2024-01-01 00:00:00.25\n(2 rows)\n",
+                        "country|count|min\nDE|2500|2024-01-01 00:00:00.25+00\nFR|2500|2024-01-01 00:00:00.25+00\n(2 rows)\n",
                         "LINE 1: SELECT nme FROM parts\n               ^\nHINT:",
                         "maker,c\nm0,\"DE,\"\nm1,\"FR,\"\n",
                         "COMMIT\n");

@@ -52,6 +52,7 @@ public final class Binder {
 
     private int steps;
     private boolean otherText;
+    private boolean bareIndex;
 
     private Binder(
             Query query,
@@ -99,6 +100,7 @@ public final class Binder {
                 List.copyOf(binder.indices.values()),
                 Map.copyOf(binder.aliases),
                 binder.typing.usesZone(),
+                binder.bareIndex,
                 binder.catalog.isRead(),
                 binder.effects.effects(),
                 binder.workspace.subqueryRisk());
@@ -133,6 +135,11 @@ public final class Binder {
 
     boolean hasIndex(String name) {
         return !state.named(name).isEmpty();
+    }
+
+    /** Notes that an index is named without its schema. */
+    void noteBareIndex() {
+        bareIndex = true;
     }
 
     boolean readsAnyIndex() {

@@ -17,6 +17,7 @@ import java.util.Map;
  * @param indices every index that the query names, as it was when bound
  * @param aliases those that the query names, each with its index
  * @param usesZone whether it holds only in the time zone in which it was bound
+ * @param hasBareIndex whether it names an index without its schema
  * @param readsCatalog whether it holds rows of the system catalog, which are one caller's and of one moment
  */
 public record Bound(
@@ -27,6 +28,7 @@ public record Bound(
         List<IndexInfo> indices,
         Map<String, String> aliases,
         boolean usesZone,
+        boolean hasBareIndex,
         boolean readsCatalog,
         List<Effect> effects,
         SubqueryRisk subqueryRisk) {}

@@ -97,6 +97,9 @@ final class FromBinder {
                     Names.table(table.name().getLast(), rows.names().fields()));
         }
         IndexInfo index = binder.index(name, table.at());
+        if (Scope.withoutSchema(table.name()).equals(table.name())) {
+            binder.noteBareIndex();
+        }
         List<Mapping.Field> mapped = index.mapping().fields();
         List<Column> columns = Lists.concat(Lists.map(mapped, Mapping.Field::column), Column.HIDDEN);
         List<Ref> variables = Lists.map(columns, column -> workspace.fresh(column.type()));

@@ -33,6 +33,7 @@ import java.util.function.Function;
 /**
  * A planned query, with what it takes to run it. Any number of sessions may share it, unless it reads the catalog.
  *
+ * @param needsPublic whether it holds only while {@code public} is on the search path
  * @param baseTables those of the catalog's whose rows it holds
  * @param extraBytes what it takes beyond {@link #BYTES_PER_TOKEN}
  */
@@ -45,6 +46,7 @@ record Compiled(
         List<IndexInfo> indices,
         Map<String, String> aliases,
         boolean usesZone,
+        boolean needsPublic,
         boolean readsCatalog,
         Set<String> baseTables,
         List<Effect> effects,
@@ -52,6 +54,9 @@ record Compiled(
         long extraBytes) {
     /** An estimate of what an ordinary plan takes for each token of its statement. */
     static final int BYTES_PER_TOKEN = 128;
+
+    private static final Set<String> READERS_OF_THE_PATH =
+            Set.of("current_schema", "current_schemas", "pg_table_is_visible", "regclass", "to_regclass");
 
     private static final long BYTES_PER_COLUMN = 32;
 
@@ -108,6 +113,7 @@ record Compiled(
                 bound.indices(),
                 bound.aliases(),
                 bound.usesZone(),
+                bound.hasBareIndex() || tokens.stream().anyMatch(token -> token.isIn(READERS_OF_THE_PATH)),
                 bound.readsCatalog(),
                 Set.copyOf(found),
                 read.mode() == Statement.Mode.RUN ? bound.effects() : List.of(),

@@ -220,6 +220,10 @@ final class Queries implements QueryResult.Owner {
 
     /** The parameters are laid out as {@code Bound} describes. */
     private Engine.Query bind(Planned planned, List<Object> values, Snapshot snapshot) {
+        if (planned.compiled().needsPublic()
+                && settings.get(Setting.SEARCH_PATH).equals(Syntax.CATALOG_ONLY)) {
+            throw ErrorCode.UNSUPPORTED.error("this statement is not supported without public on the search_path");
+        }
         int needed = planned.parameterTypes().size();
         if (values.size() != needed) {
             throw ErrorCode.UNDEFINED_PARAMETER.error(

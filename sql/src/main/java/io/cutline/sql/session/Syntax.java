@@ -12,6 +12,9 @@ import java.util.regex.Pattern;
 
 /** The values that settings take. Each method gives a value's canonical form, or fails and says what it expected. */
 final class Syntax {
+    /** The search path of postgres_fdw, which writes out every schema. */
+    static final String CATALOG_ONLY = "pg_catalog";
+
     private static final Pattern SCHEMA = Pattern.compile("(?:\"[^\"]*+\")++|[^,\\s]++");
     private static final Pattern DURATION = Pattern.compile(" *([0-9]{1,12}(?:\\.[0-9]{0,6})?) *+(d|h|min|s|ms|) *");
     private static final List<String> UNITS = List.of("d", "h", "min", "s", "ms", "");
@@ -47,9 +50,11 @@ final class Syntax {
                 .results()
                 .anyMatch(listed -> listed.group().equalsIgnoreCase(schema)
                         || listed.group().equals('"' + schema + '"'));
-        if (!lists.test("public") || lists.test("information_schema") || lists.test("cutline")) {
+        if (!(lists.test("public") || value.equals(CATALOG_ONLY))
+                || lists.test("information_schema")
+                || lists.test("cutline")) {
             throw ErrorCode.UNSUPPORTED.error(
-                    "only a path with public, and without information_schema and cutline, is supported");
+                    "the path must be pg_catalog alone, or have public and neither information_schema nor cutline");
         }
         return value;
     }

@@ -45,6 +45,15 @@ class SessionTest {
     }
 
     @Test
+    void withOnlyTheCatalogOnThePathAnIndexNeedsItsSchema() {
+        run(QUERY);
+        run("SET search_path = pg_catalog");
+        run("SELECT count(*) FROM public.orders, pg_class");
+        fails(QUERY, ErrorCode.UNSUPPORTED);
+        fails("SELECT current_schema", ErrorCode.UNSUPPORTED);
+    }
+
+    @Test
     void settingsThatOnlySavepointsKeepAreCharged() {
         run("BEGIN");
         for (int i = 0; i < 20; i++) {
