@@ -63,8 +63,24 @@ class UpdateTest {
             {'o.g':2}                ; {'o':5}                   ; refused
             {}                       ; {'u.v':1,'u':{'v':2}}     ; refused
             {'u.v':[1,2]}            ; {'u':{'v':[3]}}           ; {'u.v':[3]}
-            {'u.v':[1,2]}            ; {'u':[{'v':3}]}           ; {'u':[{'v':3}]}
-            {'u.v':[1,2]}            ; {'u':[]}                  ; {'u':[]}
+            {'o.g':1,'o.h':2}        ; {'o':null}                ; {'o':null}
+            {'1.2.3':[{'v':1}]}      ; {'1.2':[{'v':3}]}         ; refused
+            {'1.2.3':[1,2]}          ; {'1.2':[]}                ; refused
+            {'x.com.au':2}           ; {'x.com':null}            ; refused
+            {'x.com':{},'x.com.au':{}} ; {'x.com':null}          ; refused
+            {'x.com.au':null}        ; {'x.com':null}            ; {'x.com.au':null,'x.com':null}
+            {'u.v':2}                ; {'u':null,'u.v':null}     ; {'u.v':null,'u':null}
+            {'x.com':null}           ; {'x.com.au':2}            ; {'x.com':null,'x.com.au':2}
+            {'map':{'x.com.au':2}}   ; {'map':{'x.com':null}}    ; {'map':{'x.com.au':2,'x.com':null}}
+            {'map':{'1.2.3':[{}]}}   ; {'map':{'1.2':[{}]}}      ; {'map':{'1.2.3':[{}],'1.2':[{}]}}
+            {'map':{'1.2':[{}]}}     ; {'map':{'1.2.3':[{}]}}    ; {'map':{'1.2':[{}],'1.2.3':[{}]}}
+            {'map.x':1}              ; {'map':null}              ; {'map':null}
+            {'o.g.au':2}             ; {'o.g':null}              ; {'o.g.au':2,'o.g':null}
+            {'o.g.au':2}             ; {'o.g':1}                 ; refused
+            {'o':5}                  ; {'o.g':3}                 ; refused
+            {'o':5,'o.g':2}          ; {'o':null}                ; refused
+            {'o':5}                  ; {'o':{'g':3}}             ; {'o':{'g':3}}
+            {'o':[]}                 ; {'o.g':3}                 ; {'o.g':3}
             {'u.v':5}                ; {'u':{'v':{'w':1}}}       ; {'u':{'v':{'w':1}}}
             {'u':[{'v':1},{'v':2}]}  ; {'u':{'v':3}}             ; {'u':{'v':3}}
             {'u':[{'v':1},{'v':2}]}  ; {'u.v':3}                 ; refused
@@ -75,20 +91,13 @@ class UpdateTest {
             {'':1,'.':2,'a.':3}      ; {'.':4,'..':5}            ; {'':1,'.':4,'a.':3,'..':5}
             """)
     void givesThisSource(String before, String patch, String after) throws IOException {
+        mapping = Mapping.EMPTY;
         index(before);
+        mapping = new Mapping(longs(List.of("o.g")).fields(), Map.of("map", Mapping.Dynamic.FALSE), "", 0, 1);
         WriteResult result = update(patch, true);
 
         assertThat(result instanceof WriteResult.Failed).isEqualTo(after.equals("refused"));
         assertThat(source()).isEqualTo(after.equals("refused") ? before : after);
-    }
-
-    @Test
-    void replacesWhatALateFieldFindsInPlaceOfItsObject() throws IOException {
-        index("{'u':5}");
-        mapping = longs(List.of("o.g", "u.v"));
-        update("{'u.v':3}", true);
-
-        assertThat(source()).isEqualTo("{'u.v':3}");
     }
 
     @ParameterizedTest
@@ -103,9 +112,18 @@ class UpdateTest {
                 due.clear();
             }
             String before = source();
-            String patch = drawPatch(due);
+            Map<String, Long> patched = new HashMap<>(due);
+            String patch = drawPatch(patched);
 
-            assertThat(update(patch, true)).as("%s with %s", before, patch).isNotInstanceOf(WriteResult.Failed.class);
+            if (update(patch, true) instanceof WriteResult.Failed refused) {
+                assertThat(!mappedFromTheStart && OBJECTS.stream().anyMatch(patched::containsKey))
+                        .as("only the null of an unmapped object may be in doubt: %s with %s, %s", before, patch, refused)
+                        .isTrue();
+            } else {
+                patched.keySet().removeAll(OBJECTS);
+                due.clear();
+                due.putAll(patched);
+            }
             assertThat(columns.parse(json(source())))
                     .as("%s with %s", before, patch)
                     .isEqualTo(LEAVES.stream().map(due::get).toArray());
