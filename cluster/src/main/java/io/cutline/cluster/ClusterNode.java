@@ -1,6 +1,7 @@
 package io.cutline.cluster;
 
 import io.cutline.cluster.admin.ClusterAdmin;
+import io.cutline.cluster.admin.MetadataRescue;
 import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.data.Documents;
@@ -12,6 +13,9 @@ import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.health.Detours;
 import io.cutline.cluster.health.PairDetours;
 import io.cutline.cluster.health.PeerHealth;
+import io.cutline.cluster.history.Histories;
+import io.cutline.cluster.history.StoredState;
+import io.cutline.cluster.history.StoredStates;
 import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
@@ -21,10 +25,12 @@ import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaManager;
+import io.cutline.cluster.recovery.StartCheck;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
@@ -75,7 +81,9 @@ public final class ClusterNode implements AutoCloseable {
     private final DataService data;
     private final Documents documents;
     private final ReplicaManager replicaManager;
+    private final Histories histories;
     private final ClusterAdmin admin;
+    private final CompletableFuture<String> mustRestart = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private ClusterNode(NodeConfig config, LedgerChecks.Reader ledger, MeterRegistry meters, Deque<AutoCloseable> parts)
@@ -103,15 +111,17 @@ public final class ClusterNode implements AutoCloseable {
                 own(new RatisHost(betweenReplicas, own(new ThreadScheduler("raft")), health, RaftSettings.DEFAULT));
         Scheduler scheduler = own(new ThreadScheduler("metadata", BootClock::nanoTime));
         discovery = own(new Discovery(self, config.seeds(), config.seedsKeptUp(), transport, folder));
+        StoredState stored = own(new StoredState(folder, discovery));
         catalog = new MetadataClient(
                 self,
                 detours.withoutPings(),
                 scheduler,
                 () -> discovery.roster().map(Roster::group),
                 health.disk()::unwritableFor,
-                health.disk()::isSlow);
+                health.disk()::isSlow,
+                stored);
         metadata = new MetadataService(
-                detours, raft, scheduler, config.rebuildAfter(), config.writeLease(), new SecureRandom());
+                detours, raft, scheduler, config.rebuildAfter(), config.writeLease(), new SecureRandom(), stored);
         logins = new Logins(
                 detours.withoutPings(),
                 scheduler,
@@ -132,15 +142,18 @@ public final class ClusterNode implements AutoCloseable {
         catalog.listen(discovery::update);
         catalog.listen(health::see);
         catalog.listen(betweenReplicas::see);
+        histories = own(new Histories(self, transport, discovery, stored, catalog, folder, data::applied));
+        StoredStates storedStates = new StoredStates(transport, discovery, stored, metadata::isHalted);
         replicaManager = own(new ReplicaManager(
                 betweenReplicas,
                 health,
                 catalog,
                 folder,
-                new NodeDuties(config.name(), discovery, catalog, metadata, data)));
+                new NodeDuties(config.name(), discovery, catalog, metadata, data, stored, histories),
+                new StartCheck(self, catalog, folder, stored::onDisk)));
         admin = own(new ClusterAdmin(
                 catalog,
-                discovery::roster,
+                new MetadataRescue(catalog, discovery, new ReplicaCalls(transport), storedStates),
                 new ReplicaCalls(transport),
                 new StatusCollector(transport, scheduler),
                 documents,
@@ -196,12 +209,35 @@ public final class ClusterNode implements AutoCloseable {
 
     /** Completes, with a message for the operator, if the node must exit: its folder is another cluster's, say. */
     public CompletableFuture<String> refused() {
-        return discovery.refused().applyToEither(catalog.refused(), reason -> reason);
+        return discovery
+                .refused()
+                .applyToEither(catalog.refused(), reason -> reason)
+                .applyToEither(mustRestart, reason -> reason);
     }
 
     /** Founds a new cluster with the seeds, which no node does unasked. Fails if this node is already in one. */
     public CompletableFuture<Void> found(Duration patience) {
         return discovery.found(patience);
+    }
+
+    /** Lets a sole seed start on a folder of an earlier build. */
+    public void confirmAlone() {
+        try {
+            discovery.confirmAlone();
+        } catch (IOException e) {
+            throw ErrorCode.UNAVAILABLE.error("cannot write to the data folder: ", e.toString());
+        }
+    }
+
+    /** Joins the other history of the metadata in reach, whatever that drops. Gives false if the node must start again, and is {@link #refused} so. */
+    public CompletableFuture<Boolean> rejoin() {
+        return histories.rejoin().thenApply(joined -> {
+            if (!joined) {
+                mustRestart.complete(
+                        "this node has left its history of the metadata. Start it again, and it joins the other");
+            }
+            return joined;
+        });
     }
 
     public Optional<UUID> clusterId() {
@@ -269,6 +305,7 @@ public final class ClusterNode implements AutoCloseable {
                     .copy()
                     .completeOnTimeout(null, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
                     .join();
+            replicaManager.closeForGood();
             closeAll(parts);
         }
     }

@@ -3,26 +3,40 @@ package io.cutline.cluster;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.Roster;
+import io.cutline.cluster.history.Histories;
+import io.cutline.cluster.history.StoredState;
+import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
 import io.cutline.cluster.recovery.ReplicaAssignment;
 import io.cutline.cluster.recovery.ReplicaManager;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.Doubt;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
+import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The replicas that this node should hold. The metadata's own replica goes by the roster, since it must open before there can be a leader. A
  * data replica is neither opened nor deleted until a leader has spoken.
  */
-record NodeDuties(String self, Discovery discovery, MetadataClient client, MetadataService metadata, DataService data)
+record NodeDuties(
+        String self,
+        Discovery discovery,
+        MetadataClient client,
+        MetadataService metadata,
+        DataService data,
+        StoredState stored,
+        Histories histories)
         implements ReplicaManager.Duties {
     @Override
     public Known now() {
@@ -54,6 +68,22 @@ record NodeDuties(String self, Discovery discovery, MetadataClient client, Metad
                 .map(GroupInfo::id)
                 .collect(Collectors.toSet());
         return new Known(replicas, joined, deleted);
+    }
+
+    @Override
+    public List<Doubt> doubts() {
+        return Stream.of(
+                        discovery.doubt().map(Doubt::fatal).stream(),
+                        client.halt().map(Doubt::fatal).stream(),
+                        metadata.doubts().stream(),
+                        histories.doubts().stream())
+                .flatMap(some -> some)
+                .toList();
+    }
+
+    @Override
+    public void enter(LossPlan plan) throws IOException {
+        stored.enter(plan);
     }
 
     /** The next start goes by the roster, so that must say that this node is to be the only voter before its log can. */

@@ -98,7 +98,7 @@ final class Assembler {
         this.scheduler = scheduler;
         this.catalog = catalog;
         this.metadataBlob = metadataBlob;
-        this.ledger = Ledger.read(metadataBlob.current()).resumedIn(term);
+        this.ledger = Ledger.read(metadataBlob.current()).resumedIn(metadataBlob.cutIds());
         this.catalogCaughtUp = catalog.sync();
         this.beganNanos = scheduler.nanoTime();
         this.publishedInstant = beganNanos;

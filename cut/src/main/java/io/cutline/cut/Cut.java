@@ -1,28 +1,47 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.state.CutIds;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
 /**
  * A sequence number for every shard of some indices, all as of one real instant.
  *
- * <p>A cut with a higher id contains one with a lower id, on the indices that they share.
+ * <p>A cut with a higher id contains one with a lower id, on the indices that they share. That holds among the cuts of one history of the
+ * metadata, and those that it descends from.
  *
  * @param metadataVersion a version of the metadata from before the instant, whose aliases are the cut's. 0 if none is known
+ * @param ancestors for each history that this cut's descends from, the last id that it is known to contain
  */
 public record Cut(
-        long id, Map<UUID, Numbers> indices, @Added(tag = 1) long metadataVersion) {
+        long id,
+        Map<UUID, Numbers> indices,
+        @Added(tag = 1) long metadataVersion,
+        @Added(tag = 6) List<Long> ancestors) {
+    /** Before any loss of the metadata. */
     public Cut(long id, Map<UUID, Numbers> indices) {
         this(id, indices, 0);
     }
 
+    public Cut(long id, Map<UUID, Numbers> indices, long metadataVersion) {
+        this(id, indices, metadataVersion, List.of());
+    }
+
     Cut after(long version) {
-        return new Cut(id, indices, version);
+        return new Cut(id, indices, version, ancestors);
+    }
+
+    /** Whether that id can be compared with this cut's. */
+    boolean sharesHistoryWith(long other) {
+        long block = CutIds.blockOf(other);
+        return block == CutIds.blockOf(id)
+                || ancestors.stream().anyMatch(last -> block == CutIds.blockOf(last) && other <= last);
     }
 
     /** For each shard of one index, the last sequence number included, or -1 for none. */

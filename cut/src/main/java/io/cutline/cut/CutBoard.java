@@ -1,7 +1,7 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.CutIds;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ final class CutBoard implements Cuts {
     /** By id. An older cut stays only while no newer one covers all that it does. */
     private final NavigableMap<Long, DatedCut> cuts = new TreeMap<>();
 
+    /** For each history, by its block of ids, the last that reached this node. */
+    private final Map<Long, Long> lastIds = new HashMap<>();
+
     private final Set<Lease> leases = new LinkedHashSet<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private volatile Map<UUID, Long> silentGroupMillis = Map.of();
@@ -65,7 +69,7 @@ final class CutBoard implements Cuts {
         Wanted wanted = waiter.wanted();
         return newestCovering(wanted.indices())
                 .filter(_ -> withLostWrites(wanted.indices()).isEmpty())
-                .filter(found -> isNewEnough(found, waiter))
+                .filter(found -> isNewEnough(found.cut(), wanted.leastId()))
                 .filter(found -> found.cut().metadataVersion() >= wanted.leastVersion())
                 .filter(found -> !wanted.latest() || found.beforeNanos() > waiter.sinceNanos())
                 .filter(found -> found.beforeNanos() > waiter.sinceNanos()
@@ -73,13 +77,21 @@ final class CutBoard implements Cuts {
                 .filter(_ -> !expectsFresher(waiter));
     }
 
-    /**
-     * After a loss of metadata, the id may be from a history that this one never heard of, and far above its own. But whoever
-     * named that cut had it before the query began, so any cut from after that holds it.
-     */
-    private static boolean isNewEnough(DatedCut found, Waiter waiter) {
-        long id = found.cut().id();
-        return id >= waiter.wanted().leastId() || (Era.followsALoss(id) && found.beforeNanos() > waiter.sinceNanos());
+    private boolean isNewEnough(Cut cut, long leastId) {
+        return cut.id() >= leastId && isComparable(cut, leastId);
+    }
+
+    /** A node keeps its cuts only into a history that drops nothing of its own, so its connections need not start again. */
+    private boolean isComparable(Cut cut, long id) {
+        return cut.sharesHistoryWith(id) || id <= lastIds.getOrDefault(CutIds.blockOf(id), 0L);
+    }
+
+    /** Whether the id is of another history of the metadata, so that no cut of this one will ever be known to contain it. */
+    private boolean isForeign(long id) {
+        long ownBlock = catalog.state().history().lastLoss().cutIds();
+        return !cuts.isEmpty()
+                && CutIds.blockOf(cuts.lastKey()) == ownBlock
+                && !isComparable(cuts.lastEntry().getValue().cut(), id);
     }
 
     /**
@@ -110,6 +122,7 @@ final class CutBoard implements Cuts {
                 .mapToLong(DatedCut::beforeNanos)
                 .reduce(arrived.beforeNanos(), Math::max);
         cuts.put(arrived.cut().id(), new DatedCut(arrived.cut(), beforeNanos));
+        lastIds.merge(CutIds.blockOf(arrived.cut().id()), arrived.cut().id(), Math::max);
         Collection<IndexInfo> indices = catalog.state().indices().values();
         for (DatedCut dated : List.copyOf(cuts.headMap(cuts.lastKey()).values())) {
             if (newestCovering(indices.stream().filter(dated.cut()::covers).toList())
@@ -154,6 +167,8 @@ final class CutBoard implements Cuts {
                 if (!waiter.lease().complete(lease)) {
                     lease.close();
                 }
+            } else if (isForeign(waiter.wanted().leastId())) {
+                waiter.lease().completeExceptionally(foreign(waiter.wanted().leastId()));
             } else if (deleted.isPresent()) {
                 waiter.lease()
                         .completeExceptionally(ErrorCode.CUT_UNAVAILABLE.error(
@@ -221,6 +236,13 @@ final class CutBoard implements Cuts {
 
     private static CutlineException lossIn(IndexInfo index) {
         return ErrorCode.CUT_UNAVAILABLE.error(index.describeLoss());
+    }
+
+    private static CutlineException foreign(long id) {
+        return ErrorCode.CUT_UNAVAILABLE.error(
+                "cutline.min_cut names cut ",
+                id,
+                ", which is not in this history of the metadata, as after accept-metadata-loss. Use cutline.freshness = latest instead");
     }
 
     private static String shortfall(DatedCut newest, Wanted wanted) {

@@ -3,7 +3,6 @@ package io.cutline.cut;
 import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.data.Lineage;
 import io.cutline.cluster.data.Timeline;
-import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What the metadata log holds of the cuts published so far, so that the next assembler goes on from them.
@@ -23,20 +23,28 @@ import java.util.stream.IntStream;
  * @param highest for each index, the numbers of the last cut that covered it, or the start of the next epoch if this
  *     one has been ended
  * @param marks for each index, and each of its groups in turn, the last entry that those numbers hold
+ * @param ancestors as in a {@link Cut}
  */
 record Ledger(
         long lastId,
         Map<UUID, Cut.Numbers> highest,
-        @Added(tag = 0, skippable = true) Map<UUID, List<Lineage.Mark>> marks) {
+        @Added(tag = 0, skippable = true) Map<UUID, List<Lineage.Mark>> marks,
+        @Added(tag = 6) List<Long> ancestors) {
     private static final Codec<Ledger> BYTES = Codec.of(Ledger.class);
 
     static Ledger read(byte[] posted) {
-        return posted.length == 0 ? new Ledger(0, Map.of(), Map.of()) : BYTES.decode(posted);
+        return posted.length == 0 ? new Ledger(0, Map.of(), Map.of(), List.of()) : BYTES.decode(posted);
     }
 
-    /** An accepted loss of metadata may have set this ledger back. The term shows it, and ids go on above any that were lost. */
-    Ledger resumedIn(long term) {
-        return new Ledger(Math.max(lastId, Era.of(term).start()), highest, marks);
+    /** An accepted loss of metadata may have set this ledger back. Ids then go on in the new history's block. */
+    Ledger resumedIn(long block) {
+        return lastId >= block
+                ? this
+                : new Ledger(
+                        block,
+                        highest,
+                        marks,
+                        Stream.concat(ancestors.stream(), Stream.of(lastId)).toList());
     }
 
     byte[] toBytes() {
@@ -58,7 +66,7 @@ record Ledger(
             Arrays.setAll(seqNos, shard -> Math.max(numbers.seqNos()[shard], earlier.seqNos()[shard]));
             return new Cut.Numbers(numbers.epoch(), seqNos);
         });
-        return new Cut(lastId + 1, raised);
+        return new Cut(lastId + 1, raised, 0, ancestors);
     }
 
     /** This ledger with one more cut. Nodes that lag may still answer under an index's earlier epoch. */
@@ -72,7 +80,7 @@ record Ledger(
                 .keySet()
                 .removeIf(
                         index -> merged.get(index).epoch() != highest.get(index).epoch());
-        return new Ledger(cut.id(), merged, sameEpoch);
+        return new Ledger(cut.id(), merged, sameEpoch, ancestors);
     }
 
     /** Notes the entries behind the numbers that the last cut has for these indices. */
@@ -86,7 +94,7 @@ record Ledger(
                         (old, now) -> IntStream.range(0, now.size())
                                 .mapToObj(i -> old.get(i).orLater(now.get(i)))
                                 .toList()));
-        return new Ledger(lastId, highest, merged);
+        return new Ledger(lastId, highest, merged, ancestors);
     }
 
     private boolean isInEpochOf(IndexInfo index) {
@@ -147,6 +155,6 @@ record Ledger(
                         state.indices().values().stream().map(IndexInfo::uuid).collect(Collectors.toSet()));
         Map<UUID, List<Lineage.Mark>> keptMarks = new LinkedHashMap<>(marks);
         keptMarks.keySet().retainAll(kept.keySet());
-        return new Ledger(lastId, kept, keptMarks);
+        return new Ledger(lastId, kept, keptMarks, ancestors);
     }
 }

@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.cluster.meta.Era;
-import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.History;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.data.Mapping;
@@ -349,28 +348,47 @@ class CutServiceTest {
     void idsGoOnRisingAfterALossOfMetadata() {
         world.sim.run(Duration.ofMinutes(1));
         long before = acquire(world.wanted(false, "a"), Duration.ZERO).cut().id();
-        world.start("n0");
-        world.metadata.force(1, RaftReplica.TERMS_SKIPPED_BY_FORCE);
-        world.metadata.elect("n0", "n1");
+        world.acceptMetadataLoss(1);
         assertThat(acquire(world.wanted(true, "a"), Duration.ofSeconds(2)).cut().id())
                 .isGreaterThan(before);
     }
 
+    /** A sibling's ids may lie below this history's or above them. The voters that were given up go on with the old ones. */
     @Test
-    void aCutOfAHistoryThatALossOfMetadataForgotIsMetByOneFromAfterTheQueryBegan() {
-        Era ours = new Era(2000);
-        world.start("n0");
-        world.metadata.force(1, ours.start());
-        world.metadata.elect("n0", "n1");
+    void aCutOfAnotherHistoryIsRefused() {
+        long shared = acquire(world.wanted(false, "a"), Duration.ZERO).cut().id();
+        world.acceptMetadataLoss(world.metadata.committed().size());
+        world.nodes.stream().filter(node -> !node.equals("n0")).forEach(world::start);
+        world.logs()
+                .forEach(
+                        log -> log.elect(log.members().getFirst(), log.members().getLast()));
+        long newest =
+                acquire(world.wanted(true, "a"), Duration.ofSeconds(5)).cut().id();
+
+        assertThat(atLeast(shared).cut().id()).isGreaterThanOrEqualTo(newest);
+        for (long foreign : List.of(shared + 100, firstCutOfSibling(999), firstCutOfSibling(1001))) {
+            assertThatThrownBy(() -> atLeast(foreign)).hasMessageContaining("not in this history");
+        }
+    }
+
+    @Test
+    void aConnectionOutlivesALossThatForgotItsLastCut() {
+        world.sim.run(Duration.ofSeconds(5));
+        long forgotten = acquire(world.wanted(false, "a"), Duration.ZERO).cut().id();
+        world.acceptMetadataLoss(1);
         long newest =
                 acquire(world.wanted(true, "a"), Duration.ofSeconds(2)).cut().id();
 
+        assertThat(atLeast(forgotten).cut().id()).isGreaterThanOrEqualTo(newest);
+    }
+
+    private static long firstCutOfSibling(long history) {
+        return History.NONE.afterLoss(history, 1, List.of()).lastLoss().cutIds() + 1;
+    }
+
+    private CutLease atLeast(long id) {
         Cuts.Wanted any = world.wanted(false, "a");
-        long forgotten = new Era(ours.number() + 1).start();
-        assertThat(acquire(new Cuts.Wanted(any.indices(), forgotten, false, any.maxStaleness()), Duration.ofSeconds(1))
-                        .cut()
-                        .id())
-                .isGreaterThan(newest);
+        return acquire(new Cuts.Wanted(any.indices(), id, false, any.maxStaleness()), Duration.ofMillis(100));
     }
 
     private void assertOnlyBIsRefused() {

@@ -2,7 +2,7 @@ package io.cutline.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.meta.Era;
+import io.cutline.cluster.state.CutIds;
 import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimClock;
@@ -123,13 +123,11 @@ class CutSimulationTest {
 
         List<String> runAfterALoss() {
             sim.run(Duration.ofSeconds(2));
-            world.start("n0");
-            world.metadata.force(1, new Era(2000).start());
-            world.metadata.elect("n0", "n1");
+            world.acceptMetadataLoss(1);
             List<String> older = new ArrayList<>();
             world.every(Duration.ofMillis(60), () -> queryForTheNewestGiven(older));
             older.addAll(run());
-            assertThat(Era.followsALoss(newestGiven)).isTrue();
+            assertThat(CutIds.blockOf(newestGiven)).isPositive();
             return older;
         }
 

@@ -277,11 +277,26 @@ final class CutWorld {
     /** The indices whose losses an assembler has told the metadata of. */
     final Set<String> notedLosses = new TreeSet<>();
 
+    /** The metadata goes back to its first entries, in a new history that n0 leads. */
+    void acceptMetadataLoss(int entriesKept) {
+        start("n0");
+        metadata.force(entriesKept, RaftReplica.TERMS_SKIPPED_BY_FORCE);
+        state = state.withHistory(state.history().afterLoss(1000, state.version(), List.of()));
+        metadata.elect("n0", "n1");
+    }
+
     private MetadataBlob metadataBlob(ModelLog<byte[]>.Replica replica) {
         return new MetadataBlob() {
             @Override
             public OptionalLong leadingTerm() {
                 return replica.leadingTerm();
+            }
+
+            @Override
+            public long cutIds() {
+                return replica.leadingTerm().orElse(0) < RaftReplica.TERMS_SKIPPED_BY_FORCE
+                        ? 0
+                        : state.history().lastLoss().cutIds();
             }
 
             @Override

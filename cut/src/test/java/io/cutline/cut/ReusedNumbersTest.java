@@ -53,7 +53,7 @@ class ReusedNumbersTest {
 
     @Test
     void numbersAreRaisedOnlyWithinTheirEpochAndTheLatestEpochIsRemembered() {
-        Ledger ledger = new Ledger(1, numbers(INDEX.uuid(), 0, 7, 9), Map.of());
+        Ledger ledger = new Ledger(1, numbers(INDEX.uuid(), 0, 7, 9), Map.of(), List.of());
         Cut afterTheLoss = ledger.next(numbers(INDEX.uuid(), 1, 3, 4));
         assertThat(afterTheLoss.seqNos(INDEX.inNextEpoch())).containsExactly(3, 4);
 

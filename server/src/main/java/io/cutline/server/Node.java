@@ -25,6 +25,7 @@ import io.cutline.server.rest.CatEndpoints;
 import io.cutline.server.rest.ClusterEndpoints;
 import io.cutline.server.rest.ConsoleEndpoints;
 import io.cutline.server.rest.DocumentEndpoints;
+import io.cutline.server.rest.HistoryEndpoints;
 import io.cutline.server.rest.IndexEndpoints;
 import io.cutline.server.rest.QueryEndpoints;
 import io.cutline.server.rest.ReadyEndpoints;
@@ -220,6 +221,7 @@ public final class Node implements AutoCloseable {
         directory.ifPresent(secured -> new UserEndpoints(secured).addTo(router));
         new ReadyEndpoints(this::takesQueries, this::takesDocuments).addTo(router);
         new ClusterEndpoints(config.name(), cluster::clusterId, cluster::found, cluster.admin()).addTo(router);
+        new HistoryEndpoints(cluster).addTo(router);
         new CatEndpoints(cluster.admin()).addTo(router);
         new IndexEndpoints(cluster.catalog(), cluster.documents(), cluster.admin()).addTo(router);
         new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);

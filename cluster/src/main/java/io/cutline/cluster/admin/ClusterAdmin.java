@@ -1,7 +1,6 @@
 package io.cutline.cluster.admin;
 
 import io.cutline.cluster.data.Documents;
-import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.meta.MetadataClient;
@@ -25,7 +24,6 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.BootClock;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +38,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,16 +56,16 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private static final Duration LOOK_EVERY = Duration.ofMillis(10);
     private static final Duration SURVEY_EVERY = Duration.ofMillis(100);
 
-    private interface Task<T> {
+    interface Task<T> {
         T run() throws InterruptedException, ExecutionException;
     }
 
-    private interface Action {
+    public interface Action {
         void run() throws InterruptedException, ExecutionException;
     }
 
     private final MetadataClient metadata;
-    private final Supplier<Optional<Roster>> roster;
+    private final Action rescueMetadata;
     private final ReplicaCalls replicas;
     private final StatusCollector statusCollector;
     private final Documents documents;
@@ -77,13 +74,13 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     public ClusterAdmin(
             MetadataClient metadata,
-            Supplier<Optional<Roster>> roster,
+            Action rescueMetadata,
             ReplicaCalls replicas,
             StatusCollector statusCollector,
             Documents documents,
             Duration writeLease) {
         this.metadata = metadata;
-        this.roster = roster;
+        this.rescueMetadata = rescueMetadata;
         this.replicas = replicas;
         this.statusCollector = statusCollector;
         this.documents = documents;
@@ -305,7 +302,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     /** An override deletes the replicas that it goes on without, so it acts only on a survey that leaves no doubt about any. */
-    private Survey awaitDecided(Task<Survey> look, Function<ClusterState, List<GroupInfo>> groups)
+    static Survey awaitDecided(Task<Survey> look, Function<ClusterState, List<GroupInfo>> groups)
             throws InterruptedException, ExecutionException {
         long start = System.nanoTime();
         while (true) {
@@ -355,7 +352,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         replicas.force(
                         group.id(),
                         group.members(),
-                        0,
+                        Optional.empty(),
                         node -> survey.sighting(group, node).timeless())
                 .get();
     }
@@ -407,34 +404,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> acceptMetadataLoss() {
-        return override(() -> {
-            GroupInfo group = roster.get()
-                    .orElseThrow(() -> ErrorCode.UNAVAILABLE.error("this node knows of no cluster"))
-                    .group();
-            Set<String> nodes = new TreeSet<>(metadata.state().nodes().keySet());
-            nodes.addAll(group.hosts());
-            Survey survey =
-                    awaitDecided(() -> new Survey(metadata.state(), false, askPromptly(nodes)), _ -> List.of(group));
-            List<String> survivors = survey.survivors(group);
-            if (survey.leader(group).isPresent()) {
-                throw ErrorCode.BAD_REQUEST.error("the metadata has a leader, so there is no loss to accept");
-            }
-            if (survivors.isEmpty()) {
-                throw ErrorCode.UNAVAILABLE.error(
-                        "none of ", group.hosts(), " answers with an intact replica of the metadata");
-            }
-            LOG.warn("An operator accepts a loss of metadata. It goes on with {} of {}", survivors, group.hosts());
-            replicas.force(
-                            group.id(),
-                            survivors,
-                            survey.lastEra(group)
-                                    .next(Instant.now(), new SecureRandom())
-                                    .start(),
-                            node -> survey.sighting(group, node))
-                    .get();
-            // Their leader records the loss before it answers anybody, so that needs neither this call nor this node.
-            metadata.spread(metadata.syncPatiently().get().version()).get();
-        });
+        return override(rescueMetadata);
     }
 
     private Survey survey() throws InterruptedException, ExecutionException {
@@ -444,7 +414,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         List<String> nodes = state.nodes().keySet().stream()
                 .filter(node -> !current || state.isUp(node))
                 .toList();
-        return new Survey(state, current, statusCollector.ask(nodes).get());
+        return new Survey(state, current, statusCollector.askSelfAnd(nodes).get());
     }
 
     /** Gives the version of a state that shows the change. */

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Turns a survey into the cluster's health. */
@@ -39,6 +41,12 @@ final class Diagnosis {
         } else {
             fatal.add("the metadata has no leader that this node can reach");
         }
+        survey.reports().values().stream()
+                .flatMap(report -> report.doubts().stream())
+                .filter(doubt ->
+                        doubt.outsider().filter(survey.reports()::containsKey).isEmpty())
+                .distinct()
+                .forEach(doubt -> (doubt.fatal() ? fatal : lesser).add(doubt.text()));
         state.indices().values().forEach(this::examine);
         state.deletions().keySet().forEach(name -> lesser.add(state.describeDeletion(name)));
         Health.Status status =
@@ -46,7 +54,9 @@ final class Diagnosis {
         return new Health(
                 status,
                 state,
-                survey.reports().keySet(),
+                survey.reports().keySet().stream()
+                        .filter(state.nodes()::containsKey)
+                        .collect(Collectors.toCollection(TreeSet::new)),
                 survey.leader(state.metadata()),
                 List.copyOf(replicas),
                 Stream.concat(fatal.stream(), lesser.stream()).toList());

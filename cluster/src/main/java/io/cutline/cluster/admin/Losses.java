@@ -21,13 +21,14 @@ record Losses(Survey survey, IndexInfo index, RandomGenerator random) {
     }
 
     private static GroupChange change(GroupInfo group, GroupInfo left) {
-        boolean givesUpVoter = !left.rescue().survivors().containsAll(group.voterHosts());
+        boolean givesUpVoter = !left.equals(group) && !left.rescue().survivors().containsAll(group.voterHosts());
         return new GroupChange(group, left.excusedIf(group.rescue().excused() || givesUpVoter));
     }
 
     /** Whether the survivors must be told to go on by themselves. A salvaged replica does so unasked. */
     static boolean needsForce(Survey survey, GroupChange change) {
         return change.to().started()
+                && !change.to().equals(change.from())
                 && !change.to().rescue().salvaged()
                 && survey.leader(change.from()).isEmpty();
     }
@@ -52,6 +53,11 @@ record Losses(Survey survey, IndexInfo index, RandomGenerator random) {
     }
 
     private GroupInfo withoutLeader(GroupInfo group) {
+        // The next epoch opens such a replica as it is. The group is still listed, so that the original's lease is
+        // waited out.
+        if (group.voterHosts().stream().anyMatch(node -> survey.mayBeACopy(group, node))) {
+            return group;
+        }
         List<String> survivors = survey.survivors(group);
         return best(group, node -> survivors.stream().allMatch(survivor -> outlasts(group, node, survivor)))
                 .map(group::salvagedOn)

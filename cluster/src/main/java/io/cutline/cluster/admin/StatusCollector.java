@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Asks many nodes about their replicas, through a tree. Where a relay fails, or does not reach some, its parent asks those. */
 public final class StatusCollector {
@@ -38,6 +39,11 @@ public final class StatusCollector {
                 scheduler,
                 Rpc.of("replicas.branch", Rpc.Lane.QUERY, Below.class, Reports.class),
                 (below, heard) -> CompletableFuture.allOf(askOne(self, heard), askAll(below.nodes(), heard)));
+    }
+
+    /** As {@link #ask}, with this node too. One that has not joined knows best why. */
+    CompletableFuture<Map<String, ReplicaCalls.NodeReport>> askSelfAnd(List<String> nodes) {
+        return ask(Stream.concat(nodes.stream(), Stream.of(self)).distinct().toList());
     }
 
     /** Every replica on those of the nodes that answer. */

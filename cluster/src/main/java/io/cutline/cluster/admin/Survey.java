@@ -6,6 +6,7 @@ import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.LastServed;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +64,19 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
         }
         return group.hosts().stream()
                 .filter(node -> reports.containsKey(node) || (current && state.isUp(node)))
-                .filter(node -> report(group, node).filter(Survey::isDecided).isEmpty())
+                .filter(node -> report(group, node).filter(Survey::isDecided).isEmpty() && !mayBeACopy(group, node))
                 .toList();
+    }
+
+    /** Whether the node keeps an intact replica closed, since that last served at another address. */
+    boolean mayBeACopy(GroupInfo group, String node) {
+        return report(group, node)
+                        .filter(report -> report.intact() && report.running().isEmpty())
+                        .isPresent()
+                && LastServed.in(state, group.id(), node)
+                        .filter(note ->
+                                !note.address().equals(state.nodes().get(node).transport()))
+                        .isPresent();
     }
 
     /** The latest that any node has a version or a term of. */

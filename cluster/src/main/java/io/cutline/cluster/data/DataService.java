@@ -225,6 +225,13 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         });
     }
 
+    /** What this node's open replica of the group has applied, unless the group has gone on without it. */
+    public Optional<Lineage> applied(UUID group) {
+        return Optional.ofNullable(replicas.get(group))
+                .filter(replica -> !replica.wasGivenUpIn(catalog.state(), self))
+                .map(GroupReplica::lineage);
+    }
+
     /** How often a leader here has declined to vouch for an instant. */
     public long refusals() {
         return refusals.sum();

@@ -127,6 +127,10 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         return state.index(index.name()).filter(IndexInfo::lostWrites).map(IndexInfo::describeLoss);
     }
 
+    Lineage lineage() {
+        return machine.lineage();
+    }
+
     boolean isReadable() {
         RaftReplica.Role role = raft.role();
         return role == RaftReplica.Role.FOLLOWER || role == RaftReplica.Role.LEADER;

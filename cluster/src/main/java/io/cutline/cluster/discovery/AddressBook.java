@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Tells the transport where each node is, by the metadata and by greetings. Where those differ, the node may have moved while the
@@ -49,6 +51,10 @@ final class AddressBook {
     /** The addresses from which these nodes have greeted. */
     synchronized List<String> claimedBy(List<String> nodes) {
         return nodes.stream().map(claims::get).filter(Objects::nonNull).toList();
+    }
+
+    synchronized Set<String> greeters() {
+        return new TreeSet<>(claims.keySet());
     }
 
     synchronized List<Dispute> disputes() {

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,6 +61,7 @@ public final class Discovery implements AutoCloseable {
     private final NettyTransport transport;
     private final DataFolder folder;
     private final AddressBook addressBook;
+    private final RecentGreetings greetings = new RecentGreetings();
     private final UUID process = UUID.randomUUID();
     private final ThreadScheduler thread = new ThreadScheduler("discovery");
     private final long startNanos = thread.nanoTime();
@@ -73,6 +75,8 @@ public final class Discovery implements AutoCloseable {
 
     private volatile Optional<Roster> roster;
     private volatile boolean checked;
+    private volatile boolean awaitsConfirmation;
+    private volatile Supplier<Optional<String>> leader = Optional::empty;
     private volatile ClusterState lastState = ClusterState.EMPTY;
     private int roundsAdrift;
     private int nextSeed;
@@ -96,7 +100,7 @@ public final class Discovery implements AutoCloseable {
         addressBook = new AddressBook(transport);
         roster = folder.readRoster();
         complainAtNanos = startNanos + (roster.isEmpty() ? FIRST_COMPLAINT_IF_EMPTY : COMPLAIN_EVERY).toNanos();
-        roster.ifPresent(known -> transport.joinCluster(known.cluster()));
+        roster.ifPresent(this::join);
         transport.serve(GREET, (_, caller) -> {
             // Read first, so that no roster which is adopted meanwhile gets past the check.
             Hello own = hello();
@@ -127,6 +131,7 @@ public final class Discovery implements AutoCloseable {
 
     /** {@code leader} gives the metadata's leader, while this node is in touch with it. */
     public void start(Supplier<Optional<String>> leader) {
+        this.leader = leader;
         thread.repeat(PAUSE, () -> {
             boolean following =
                     leader.get().filter(node -> !node.equals(self.name())).isPresent();
@@ -208,6 +213,49 @@ public final class Discovery implements AutoCloseable {
     /** The newest roster known. Empty until the one on disk has been checked against the seeds. */
     public Optional<Roster> roster() {
         return checked ? roster : Optional.empty();
+    }
+
+    /** The id of the metadata's history that this node is in. */
+    public long history() {
+        return roster.map(Roster::history).orElse(0L);
+    }
+
+    /** Takes this node into another history. Hearsay never does. */
+    public synchronized void enter(Roster other) throws IOException {
+        if (closed) {
+            throw new IOException("the node is stopping");
+        }
+        folder.writeRoster(other);
+        take(other);
+    }
+
+    /** The nodes that it has lately heard from in other histories. */
+    public List<Stranger> strangers() {
+        return roster.map(greetings::strangersTo).orElse(List.of());
+    }
+
+    /** Those of the {@link #strangers} that go on after an override which gave up this node. */
+    public List<Stranger> successors() {
+        return roster.map(greetings::successorsTo).orElse(List.of());
+    }
+
+    /** The nodes of this history that have greeted this one, and that no state has listed since. */
+    public Set<String> greeters() {
+        return addressBook.greeters();
+    }
+
+    /** Why this node waits for {@link #confirmAlone}, if it does. */
+    public Optional<String> doubt() {
+        return Optional.of(
+                        "this node is its own only seed, on a folder of an earlier version, which may be from before its "
+                                + "cluster grew. If there are other nodes, restart it with them in --seeds. "
+                                + "If there are none, run: cutline admin confirm-alone --http " + self.http())
+                .filter(_ -> awaitsConfirmation);
+    }
+
+    /** For an operator: says that the cluster has not grown since the time of this disk. */
+    public void confirmAlone() throws IOException {
+        folder.vouch();
     }
 
     /** Completes, with the reason, if this node must not take part. */
@@ -296,10 +344,13 @@ public final class Discovery implements AutoCloseable {
     private void actOn(DiscoveryRound round) {
         List<Hello> peers = round.cluster().map(round::peersIn).orElse(List.of());
         metItsCluster = metItsCluster || !peers.isEmpty();
-        peers.forEach(peer -> {
-            addressBook.greetedBy(peer);
-            peer.roster().ifPresent(this::adopt);
-        });
+        greetings.hear(peers, thread.nanoTime());
+        for (Hello peer : peers) {
+            if (roster.map(peer::sharesHistoryWith).orElse(true)) {
+                addressBook.greetedBy(peer);
+                peer.roster().ifPresent(this::adopt);
+            }
+        }
         settleDisputes();
         round.founding().filter(founded -> hasListenedEnough(founded, round)).ifPresent(founded -> {
             LOG.info(
@@ -308,8 +359,27 @@ public final class Discovery implements AutoCloseable {
                     founded.group().members());
             adopt(founded);
         });
-        checked = checked
-                || roster.filter(known -> hasListenedEnough(known, round)).isPresent();
+        if (!checked) {
+            check(round);
+        }
+    }
+
+    private void check(DiscoveryRound round) {
+        Optional<Roster> unopposed =
+                roster.filter(known -> hasListenedEnough(known, round) && !greetings.haveReplaced(known));
+        awaitsConfirmation = !hasOtherSeed
+                && unopposed
+                        .filter(known -> known.group().mayBeAloneOn(self.name()))
+                        .isPresent()
+                && !folder.isVouchedFor();
+        if (unopposed.isPresent() && !awaitsConfirmation) {
+            try {
+                folder.vouch();
+            } catch (IOException e) {
+                LOG.warn("Could not record that this disk was checked against the seeds: {}", e.toString());
+            }
+            checked = true;
+        }
     }
 
     private void settleDisputes() {
@@ -317,9 +387,11 @@ public final class Discovery implements AutoCloseable {
         Iterator<Optional<Hello>> answers = greet(
                         disputes.stream().map(AddressBook.Dispute::listed).toList())
                 .iterator();
-        Optional<UUID> cluster = roster.map(Roster::cluster);
         disputes.forEach(dispute -> addressBook.settle(
-                dispute, answers.next().filter(answer -> answer.cluster().equals(cluster))));
+                dispute,
+                answers.next()
+                        .filter(answer ->
+                                roster.filter(answer::sharesHistoryWith).isPresent())));
     }
 
     /** A roster that names this node alone may be from before the cluster grew, which a silent seed might know. */
@@ -329,7 +401,9 @@ public final class Discovery implements AutoCloseable {
     }
 
     private synchronized void adopt(Roster heard) {
-        if (closed || roster.filter(known -> !heard.isNewerThan(known)).isPresent()) {
+        if (closed
+                || roster.filter(known -> !heard.sharesHistoryWith(known) || !heard.isNewerThan(known))
+                        .isPresent()) {
             return;
         }
         try {
@@ -345,7 +419,16 @@ public final class Discovery implements AutoCloseable {
                 return;
             }
         }
-        transport.joinCluster(heard.cluster());
+        take(heard);
+    }
+
+    private void join(Roster known) {
+        transport.joinHistory(known.history());
+        transport.joinCluster(known.cluster());
+    }
+
+    private void take(Roster heard) {
+        join(heard);
         heard.addresses().forEach(transport::learnIfUnknown);
         roster = Optional.of(heard);
         inCluster.complete(null);
@@ -381,7 +464,9 @@ public final class Discovery implements AutoCloseable {
                             + "once: cutline admin init --http {}{}",
                     self.http(),
                     silence());
-        } else {
+        } else if (awaitsConfirmation) {
+            doubt().ifPresent(why -> LOG.warn("Waiting, since {}", why));
+        } else if (successors().isEmpty()) {
             LOG.warn(
                     "Still waiting for {}.{}",
                     checked
@@ -410,7 +495,9 @@ public final class Discovery implements AutoCloseable {
                 known,
                 requestsToFound.get() > 0,
                 firstSeed,
-                addressBook.claimedBy(voters));
+                addressBook.claimedBy(voters),
+                leader.get().isPresent(),
+                self.http());
     }
 
     @Override

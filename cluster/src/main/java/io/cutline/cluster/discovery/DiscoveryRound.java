@@ -3,6 +3,7 @@ package io.cutline.cluster.discovery;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.state.GroupInfo;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -53,8 +54,13 @@ record DiscoveryRound(Hello self, List<Optional<Hello>> seeds, List<Hello> other
                 .or(() -> isSeed() ? commonest(others.stream()).map(Map.Entry::getKey) : Optional.empty());
     }
 
+    /** First come those whose history a node with an empty folder should join: the latest of those that have a leader. */
     List<Hello> peersIn(UUID cluster) {
         return peers().filter(peer -> peer.cluster().equals(Optional.of(cluster)))
+                .sorted(Comparator.comparing(Hello::led)
+                        .thenComparingInt(
+                                peer -> peer.roster().orElseThrow().path().size())
+                        .reversed())
                 .toList();
     }
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param wantsFounding whether an operator is waiting, on this node, for a new cluster to be founded
  * @param firstSeed the first by name among its seeds, once all that it asks have answered. It would found the cluster
  * @param votersAt the addresses from which the metadata's voters have greeted it, which may be newer than any roster's
+ * @param led whether it is in touch with a leader of the metadata
  */
 record Hello(
         String name,
@@ -22,7 +23,13 @@ record Hello(
         Optional<Roster> roster,
         @Added(tag = 0) boolean wantsFounding,
         @Added(tag = 1, skippable = true) Optional<String> firstSeed,
-        @Added(tag = 2, skippable = true) List<String> votersAt) {
+        @Added(tag = 2, skippable = true) List<String> votersAt,
+        @Added(tag = 6, skippable = true) boolean led,
+        @Added(tag = 7, skippable = true) String http) {
+    boolean sharesHistoryWith(Roster other) {
+        return roster.filter(other::sharesHistoryWith).isPresent();
+    }
+
     Optional<UUID> cluster() {
         return roster.map(Roster::cluster);
     }

@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * node, node.spare   the format, the node's name and its roster, twice
  * node.probe         one byte, written over and over to time the disk
+ * node.vouched       an empty file, unless an earlier build may have grown the cluster from this node alone, unknown to this disk
+ * state              the newest state of the metadata that the node has had
  * groups/UUID/       a replica of a group
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
  * forgotten/UUID-N/  a replica that the metadata may have forgotten, until an operator deletes it
@@ -103,6 +105,7 @@ public final class DataFolder implements AutoCloseable {
             if (!groups().isEmpty()) {
                 throw refusal("holds replicas, but not the file that says whose they are");
             }
+            vouch();
             write(new Identity(node, Optional.empty()));
         } else if (!identity.get().node().equals(node)) {
             throw refusal("belongs to node " + identity.get().node() + ", not to " + node);
@@ -115,7 +118,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** A node deletes and replaces what it finds under these names, and here no node has put it there. */
     private void requireNothingInTheWay() throws IOException {
-        for (String name : List.of("spill", "queries", "trash")) {
+        for (String name : List.of("spill", "state", "queries", "trash")) {
             Path path = root.resolve(name);
             if (Files.isDirectory(path) ? !children(path).isEmpty() : Files.exists(path)) {
                 throw refusal("is no node's, and has a " + name
@@ -186,6 +189,22 @@ public final class DataFolder implements AutoCloseable {
 
     private IOException refusal(String why) {
         return new IOException("the data folder " + root + " " + why);
+    }
+
+    public Path storedState() {
+        return root.resolve("state");
+    }
+
+    /** Whether the node has been seen not to be a sole seed on a disk from before its cluster grew. */
+    public boolean isVouchedFor() {
+        return Files.exists(root.resolve("node.vouched"));
+    }
+
+    public void vouch() throws IOException {
+        if (!isVouchedFor()) {
+            Files.write(root.resolve("node.vouched"), new byte[0]);
+            IOUtils.fsync(root, true);
+        }
     }
 
     /** Empty until the node has heard of a cluster. */

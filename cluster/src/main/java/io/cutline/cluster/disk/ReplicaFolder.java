@@ -52,7 +52,11 @@ public final class ReplicaFolder {
 
     /** Where a replica in this folder keeps its log. */
     public static Path logIn(Path folder, GroupInfo group) {
-        return folder.resolve(group.shardCount() == 0 ? "raft" : "log");
+        return group.shardCount() == 0 ? folder.resolve("raft") : logOfShardsIn(folder);
+    }
+
+    public static Path logOfShardsIn(Path folder) {
+        return folder.resolve("log");
     }
 
     /** Whether this replica of an index's group has applied an entry. The first that any leader writes names the voters. */

@@ -8,7 +8,9 @@ import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.Fences;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.History;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.LastServed;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
@@ -23,27 +25,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** A change to the metadata. Every voter applies it alike, so choices such as placement are made before it is logged. */
 public sealed interface Command {
     /** The state afterwards. A refusal is thrown, and changes nothing. */
     ClusterState applyTo(ClusterState state);
 
-    /** Records the voters of a new cluster, or those that an operator forced. Versions go on from above {@code lastVersion}. */
+    /** Records the voters of a new cluster, or in an earlier build's log those that were forced. Versions go on from above {@code lastVersion}. */
     @Tag(0)
     record SetVoters(GroupInfo group, long lastVersion) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
-            return new ClusterState(
-                    Math.max(state.version(), lastVersion),
-                    state.nodes(),
-                    state.indices(),
-                    group,
-                    state.users(),
-                    state.deletions(),
-                    state.deleted(),
-                    state.roles(),
-                    state.fencing());
+            return state.withVersion(Math.max(state.version(), lastVersion)).withVoters(group);
         }
     }
 
@@ -381,6 +375,76 @@ public sealed interface Command {
                 throw ErrorCode.BAD_REQUEST.error("no such user [", name, "]");
             }
             return state.withUsers(users);
+        }
+    }
+
+    /** Records an accepted loss of the metadata, and the voters that are left. */
+    @Tag(50)
+    record BeginHistory(LossPlan plan, List<String> survivors) implements Command {
+        /** The state to go on from. The survivors' logs may have got further than any node had stored. */
+        ClusterState baseGiven(ClusterState logged) {
+            return logged.history().id() == plan.history()
+                            || logged.ancestry().isBetterThan(plan.newest().ancestry())
+                    ? logged
+                    : plan.newest();
+        }
+
+        @Override
+        public ClusterState applyTo(ClusterState base) {
+            if (base.history().id() == plan.history()) {
+                return base;
+            }
+            long version = Math.max(base.version(), plan.era().start());
+            return base.afterLossOfMetadata()
+                    .withVersion(version)
+                    .withVoters(base.metadata().rescuedOn(survivors, plan.era().number()))
+                    .withHistory(base.history().afterLoss(plan.history(), version + 1, plan.present()));
+        }
+    }
+
+    /** Halts the metadata until an override, if it lacks a state that this node has stored. */
+    @Tag(51)
+    record Testify(String node, History.Point stored) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return state.ancestry().contains(stored)
+                    ? state
+                    : state.withHistory(state.history().witnessedBy(node));
+        }
+    }
+
+    /** Records how far a node's only replicas had got when it stopped, unless another has taken its name. */
+    @Tag(52)
+    record NoteStops(List<LastServed> notes) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            notes.forEach(note -> requireAddress(state, note.node(), note.address()));
+            Stream<LastServed> added = notes.stream()
+                    .filter(note ->
+                            LastServed.in(state, note.group(), note.node()).isEmpty());
+            return state.withLastServed(
+                    Stream.concat(state.lastServed().stream(), added).toList());
+        }
+    }
+
+    /** Withdraws a note, for the node at this address, whose replica it vouches for. */
+    @Tag(53)
+    record Resume(LastServed note, String address) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            requireAddress(state, note.node(), address);
+            if (!LastServed.in(state, note.group(), note.node()).orElse(note).equals(note)) {
+                throw ErrorCode.VERSION_CONFLICT.error("group ", note.group(), " has been served meanwhile");
+            }
+            return state.withLastServed(state.lastServed().stream()
+                    .filter(other -> !other.equals(note))
+                    .toList());
+        }
+    }
+
+    private static void requireAddress(ClusterState state, String node, String address) {
+        if (!requireNode(state, node).transport().equals(address)) {
+            throw ErrorCode.VERSION_CONFLICT.error("node [", node, "] is not at ", address);
         }
     }
 

@@ -2,11 +2,10 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 
 /**
  * The groups that are listed as unstarted, and yet may hold writes. An accepted loss, or old disks, can take the metadata back to
@@ -17,7 +16,7 @@ import java.util.stream.Collectors;
  */
 final class DoubtfulGroups {
     /** The first state that the replica had once it had caught up. */
-    private record FirstLook(long nanos, int rescues, Set<UUID> unstarted) {}
+    private record FirstLook(long nanos, long term, int rescues, Map<UUID, Integer> unstarted) {}
 
     private final RaftReplica raft;
     private final MetadataMachine machine;
@@ -34,14 +33,20 @@ final class DoubtfulGroups {
             ClusterState state = machine.state();
             int rescues = state.metadata().rescue().number();
             first = first.filter(look -> look.rescues() == rescues && raft.hasKeptItsHistorySince(look.nanos()))
-                    .or(() -> Optional.of(new FirstLook(nowNanos, rescues, unstartedIn(state))));
+                    .or(() -> Optional.of(new FirstLook(nowNanos, raft.status().term(), rescues, unstartedIn(state))));
         } else {
             first = Optional.empty();
         }
     }
 
-    /** Their ids, among which are those of any that have started since. */
-    Set<UUID> ids(long nowNanos) {
+    /** Whether the metadata may have gone back as this term began, since the replica has followed no earlier leader. */
+    boolean beganIn(long term, long nowNanos) {
+        look(nowNanos);
+        return first.filter(look -> look.term() != term).isEmpty();
+    }
+
+    /** By id, the epoch that each one's index had. Among them are any that have started since. */
+    Map<UUID, Integer> epochs(long nowNanos) {
         look(nowNanos);
         return first.map(FirstLook::unstarted).orElseGet(() -> unstartedIn(machine.state()));
     }
@@ -53,10 +58,13 @@ final class DoubtfulGroups {
                         && status.members().size() > 1);
     }
 
-    private static Set<UUID> unstartedIn(ClusterState state) {
-        return state.dataGroups()
-                .filter(group -> !group.started())
-                .map(GroupInfo::id)
-                .collect(Collectors.toSet());
+    private static Map<UUID, Integer> unstartedIn(ClusterState state) {
+        Map<UUID, Integer> epochs = new HashMap<>();
+        state.indices()
+                .values()
+                .forEach(index -> index.groups().stream()
+                        .filter(group -> !group.started())
+                        .forEach(group -> epochs.put(group.id(), index.epoch())));
+        return epochs;
     }
 }

@@ -6,15 +6,15 @@ import java.time.Instant;
 import java.util.random.RandomGenerator;
 
 /**
- * The metadata's terms from one accepted loss to the next. Its versions and cut ids start from the era's first term, so the one step
- * that forces a replica also puts them all above those that were lost.
+ * The metadata's terms from one accepted loss to the next. Its versions start from the era's first term, so they lie above
+ * those that were lost. That only keeps numbers apart: which history is whose successor goes by descent, and never by era.
  *
  * @param number 0 before any loss
  */
 public record Era(int number) {
     private static final Instant CLOCK_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
 
-    /** Room for three years of cut ids. */
+    /** Room for a thousand million versions. */
     private static final int SKIPPED = 1000;
 
     /** Whatever a clock says, it leaves numbers for later losses. */
@@ -29,15 +29,10 @@ public record Era(int number) {
         return number * RaftReplica.TERMS_SKIPPED_BY_FORCE;
     }
 
-    /** Whether a loss has been accepted by the time of this term, version or cut id. */
-    public static boolean followsALoss(long count) {
-        return count >= new Era(SKIPPED).start();
-    }
-
     /**
      * The era for a loss that is accepted now, if this is the last that any node in reach knows of. They may all have missed a
      * later one, and only the clock can get past that. So an era does not run ahead of a right clock, and need not, since far fewer
-     * than a million ids are used in a second. A clock that is behind even this era cannot say how many were, so then room is left,
+     * than a million versions are used in a second. A clock that is behind even this era cannot say how many were, so then room is left,
      * and chance keeps two such eras apart.
      */
     public Era next(Instant now, RandomGenerator random) {

@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.state.History;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
@@ -34,7 +35,17 @@ final class MetadataCalls {
             long holdMillis,
             Set<UUID> closed,
             @Added(tag = 0, skippable = true) long unwritableMillis,
-            @Added(tag = 1, skippable = true) boolean slowDisk) {}
+            @Added(tag = 1, skippable = true) boolean slowDisk,
+            @Added(tag = 6) Optional<Witness> witness) {}
+
+    /**
+     * The newest state that a node has stored, which may be from before its process began.
+     *
+     * @param history the node's at the time. A call may be sent again after it has joined another
+     */
+    record Witness(String node, long history, History.Point stored) {}
+
+    record Sync(Stamp held, Witness witness) {}
 
     /** Says how long each of the caller's {@link Lease}s lasts, from when it sent the poll. */
     record Answer(
@@ -64,11 +75,15 @@ final class MetadataCalls {
     @Tag(3)
     record NameTaken(String address) implements StateUpdate {}
 
+    /** The leader serves nobody until an override. */
+    @Tag(50)
+    record Halted(String why) implements StateUpdate {}
+
     /** Answered when there is a state newer than the caller's, or after its hold. */
     static final Rpc<Poll, Answer> POLL = Rpc.of("meta.poll", Rpc.Lane.CONTROL, Poll.class, Answer.class);
 
-    /** Takes the caller's stamp. Answered at once, after a quorum has confirmed the leader. */
-    static final Rpc<Stamp, StateUpdate> SYNC = Rpc.of("meta.sync", Rpc.Lane.CONTROL, Stamp.class, StateUpdate.class);
+    /** Answered at once, after a quorum has confirmed the leader. */
+    static final Rpc<Sync, StateUpdate> SYNC = Rpc.of("meta.current", Rpc.Lane.CONTROL, Sync.class, StateUpdate.class);
 
     static final Rpc<MetadataMachine.Request, MetadataMachine.Outcome> SUBMIT =
             Rpc.of("meta.submit", Rpc.Lane.CONTROL, MetadataMachine.Request.class, MetadataMachine.Outcome.class);

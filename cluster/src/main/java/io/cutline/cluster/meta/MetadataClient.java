@@ -55,10 +55,12 @@ public final class MetadataClient implements Catalog {
     private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
+    private final StateKeeper keeper;
     private final Lease lease;
     private final Lease writeLease;
     private volatile VersionedState versionedState = new VersionedState(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> leader = Optional.empty();
+    private volatile Optional<String> halt = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
     private volatile BooleanSupplier isAdmitted = () -> true;
     private volatile Consumer<String> watch = _ -> {};
@@ -80,7 +82,7 @@ public final class MetadataClient implements Catalog {
 
     /** For a node whose disk never fails. */
     MetadataClient(NodeInfo self, Transport transport, Scheduler scheduler, Supplier<Optional<GroupInfo>> voters) {
-        this(self, transport, scheduler, voters, () -> Duration.ZERO, () -> false);
+        this(self, transport, scheduler, voters, () -> Duration.ZERO, () -> false, StateKeeper.NONE);
     }
 
     /**
@@ -94,7 +96,9 @@ public final class MetadataClient implements Catalog {
             Scheduler scheduler,
             Supplier<Optional<GroupInfo>> voters,
             Supplier<Duration> unwritableFor,
-            BooleanSupplier hasSlowDisk) {
+            BooleanSupplier hasSlowDisk,
+            StateKeeper keeper) {
+        this.keeper = keeper;
         this.unwritableFor = unwritableFor;
         this.hasSlowDisk = hasSlowDisk;
         this.self = self;
@@ -140,6 +144,11 @@ public final class MetadataClient implements Catalog {
         return leader;
     }
 
+    /** Why the last leader to answer serves nobody, if it does not. */
+    public Optional<String> halt() {
+        return halt;
+    }
+
     @Override
     public ClusterState state() {
         return versionedState.state();
@@ -177,13 +186,19 @@ public final class MetadataClient implements Catalog {
 
     private CompletableFuture<ClusterState> sync(Duration patience) {
         VersionedState base = versionedState;
-        return callLeader(MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT, patience)
-                .thenApplyAsync(
-                        stateUpdate -> {
-                            hear(base, stateUpdate);
-                            return state();
-                        },
-                        scheduler);
+        return callLeader(MetadataCalls.SYNC, syncFrom(base), SYNC_TIMEOUT, patience)
+                .thenComposeAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
+                .thenApply(_ -> state());
+    }
+
+    private MetadataCalls.Sync syncFrom(VersionedState base) {
+        return new MetadataCalls.Sync(base.stamp(), witness());
+    }
+
+    private MetadataCalls.Witness witness() {
+        // In this order, a change of history in between leaves a witness that no leader heeds.
+        long history = keeper.history();
+        return new MetadataCalls.Witness(self.name(), history, keeper.witnessed());
     }
 
     /** Applies a command once, however often it has to be sent. Gives the version of a state that shows it. */
@@ -227,7 +242,14 @@ public final class MetadataClient implements Catalog {
     public CompletableFuture<ClusterState> spread(long version) {
         return callLeader(MetadataCalls.SPREAD, version, MetadataCalls.SPREAD_LIMIT.plusSeconds(1), CHANGE_PATIENCE)
                 .thenCompose(_ ->
-                        state().version() >= version ? CompletableFuture.completedFuture(state()) : syncPatiently());
+                        state().version() >= version ? CompletableFuture.completedFuture(state()) : syncPatiently())
+                .thenApply(state -> {
+                    if (version < state.history().lastLoss().firstVersion()) {
+                        throw ErrorCode.UNAVAILABLE.error(
+                                "a loss of the metadata was accepted meanwhile, and may have undone the change");
+                    }
+                    return state;
+                });
     }
 
     /**
@@ -307,8 +329,8 @@ public final class MetadataClient implements Catalog {
         long askedNanos = scheduler.nanoTime();
         CompletableFuture<Void> heard = base.state().version() == 0
                 ? transport
-                        .call(node, MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT)
-                        .thenAcceptAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
+                        .call(node, MetadataCalls.SYNC, syncFrom(base), SYNC_TIMEOUT)
+                        .thenComposeAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
                 : ask(node);
         if (leader.isEmpty()
                 && (base.state().version() > 0 ? lease.isRunningOut() : silences >= SILENCES_OF_A_BROKEN_LINK)) {
@@ -375,8 +397,8 @@ public final class MetadataClient implements Catalog {
             VersionedState base = versionedState;
             CompletableFuture<Void> heard = base.state().version() == 0
                     ? transport
-                            .call(node, MetadataCalls.SYNC, base.stamp(), CHANGE_PATIENCE)
-                            .thenAcceptAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
+                            .call(node, MetadataCalls.SYNC, syncFrom(base), CHANGE_PATIENCE)
+                            .thenComposeAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
                     : ask(node, CHANGE_PATIENCE);
             heard.whenCompleteAsync((_, _) -> syncingWith.remove(node), scheduler);
         }
@@ -414,11 +436,12 @@ public final class MetadataClient implements Catalog {
                                 hold.toMillis(),
                                 vouched,
                                 unwritableFor.get().toMillis(),
-                                hasSlowDisk.getAsBoolean()),
+                                hasSlowDisk.getAsBoolean(),
+                                Optional.of(witness())),
                         timeout)
+                .thenComposeAsync(answer -> hear(base, answer.stateUpdate()).thenApply(_ -> answer), scheduler)
                 .thenAcceptAsync(
                         answer -> {
-                            hear(base, answer.stateUpdate());
                             lease.extend(askedNanos, Duration.ofMillis(answer.leaseMillis()));
                             writeLease.extend(askedNanos, Duration.ofMillis(answer.writeLeaseMillis()));
                             // It may have been deposed without knowing, so the other voters get their turn.
@@ -444,28 +467,39 @@ public final class MetadataClient implements Catalog {
                 : Collections.min(List.of(RETRY_PAUSE.multipliedBy(1 + misses / 2), MAX_PAUSE_BEFORE_JOINING));
     }
 
-    private void hear(VersionedState base, MetadataCalls.StateUpdate stateUpdate) {
+    /** Completes once the state is in view. */
+    private CompletableFuture<Void> hear(VersionedState base, MetadataCalls.StateUpdate stateUpdate) {
         nameRefusals = stateUpdate instanceof MetadataCalls.NameTaken ? nameRefusals + 1 : 0;
-        switch (stateUpdate) {
-            case MetadataCalls.Unchanged _ -> {}
+        halt = stateUpdate instanceof MetadataCalls.Halted(String why) ? Optional.of(why) : Optional.empty();
+        return switch (stateUpdate) {
+            case MetadataCalls.Unchanged _ -> CompletableFuture.completedFuture(null);
+            case MetadataCalls.Halted(String why) -> CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error(why));
             case MetadataCalls.Changed(MetadataCalls.Stamp stamp, byte[] bytes) ->
-                adopt(stamp, Codec.of(ClusterState.class).decode(bytes));
+                storeAndAdopt(stamp, Codec.of(ClusterState.class).decode(bytes));
             case MetadataCalls.Patched(MetadataCalls.Stamp stamp, byte[] bytes) ->
-                adopt(stamp, Codec.of(StateDelta.class).decode(bytes).applyTo(base.state()));
+                storeAndAdopt(stamp, Codec.of(StateDelta.class).decode(bytes).applyTo(base.state()));
             case MetadataCalls.NameTaken(String address) -> {
                 if (nameRefusals > MAX_NAME_REFUSALS) {
                     refused.complete("another node named " + self.name() + " is running at " + address);
                 }
+                yield CompletableFuture.completedFuture(null);
             }
+        };
+    }
+
+    private CompletableFuture<Void> storeAndAdopt(MetadataCalls.Stamp stamp, ClusterState next) {
+        if (next.version() <= state().version()) {
+            return CompletableFuture.completedFuture(null);
         }
+        // On such a leader's word, this node would delete the replicas that it has been given since.
+        if (voters.get().filter(known -> known.hasOutgrown(next.metadata())).isPresent()) {
+            throw ErrorCode.UNAVAILABLE.error("the node asked leads alone, from before the cluster grew");
+        }
+        return keeper.keep(next).thenRunAsync(() -> adopt(stamp, next), scheduler);
     }
 
     private void adopt(MetadataCalls.Stamp stamp, ClusterState next) {
         if (next.version() > state().version()) {
-            // On such a leader's word, this node would delete the replicas that it has been given since.
-            if (voters.get().filter(known -> known.hasOutgrown(next.metadata())).isPresent()) {
-                throw ErrorCode.UNAVAILABLE.error("the node asked leads alone, from before the cluster grew");
-            }
             versionedState = new VersionedState(stamp, next);
             listeners.forEach(listener -> listener.accept(next));
             NodeInfo listed = next.nodes().get(self.name());

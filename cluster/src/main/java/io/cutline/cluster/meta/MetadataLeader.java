@@ -51,6 +51,8 @@ final class MetadataLeader {
     private final Scheduler scheduler;
     private final Duration rebuildAfter;
     private final RandomGenerator random;
+    private final long reign;
+    private final Continuity continuity;
     private final Heartbeats heartbeats;
     private final Grants grants;
     private final StalledIndices stalledIndices;
@@ -73,7 +75,8 @@ final class MetadataLeader {
             Scheduler scheduler,
             Duration rebuildAfter,
             Duration writeLease,
-            RandomGenerator random) {
+            RandomGenerator random,
+            StateKeeper keeper) {
         this.replica = replica;
         this.term = term;
         this.scheduler = scheduler;
@@ -82,6 +85,8 @@ final class MetadataLeader {
         lastTickNanos = scheduler.nanoTime();
         reviewedNanos = lastTickNanos;
         refilledNanos = lastTickNanos;
+        reign = random.nextLong(1, Long.MAX_VALUE);
+        continuity = new Continuity(replica, term, keeper, lastTickNanos);
         heartbeats = new Heartbeats(lastTickNanos);
         grants = new Grants(writeLease, lastTickNanos);
         stalledIndices = new StalledIndices(random);
@@ -94,12 +99,11 @@ final class MetadataLeader {
 
     /** Until the first voters are recorded, the state would tell every node that there are none. */
     boolean isReady() {
-        return replica.state().version() > 0 && !hasUnrecordedLoss(replica.state());
+        return replica.state().version() > 0 && continuity.holds(scheduler.nanoTime());
     }
 
-    /** An operator has forced the voters, and the state still names the old ones, under a version that nodes may have passed. */
-    private boolean hasUnrecordedLoss(ClusterState state) {
-        return state.metadata().rescue().number() < Era.of(term).number();
+    Continuity continuity() {
+        return continuity;
     }
 
     CompletableFuture<MetadataCalls.Answer> poll(MetadataCalls.Poll poll) {
@@ -158,7 +162,15 @@ final class MetadataLeader {
     }
 
     CompletableFuture<MetadataMachine.Outcome> submit(MetadataMachine.Request request) {
-        return replica.submit(term, request);
+        if (continuity.forbids(request.command(), scheduler.nanoTime())) {
+            return CompletableFuture.completedFuture(
+                    new MetadataMachine.Refused(ErrorCode.UNAVAILABLE, "not every node has been heard"));
+        }
+        return log(request.id(), request.command());
+    }
+
+    private CompletableFuture<MetadataMachine.Outcome> log(UUID id, Command command) {
+        return replica.submit(term, new MetadataMachine.Request(id, command, reign));
     }
 
     CompletableFuture<Rpc.Empty> spread(long version) {
@@ -232,8 +244,7 @@ final class MetadataLeader {
         releaseSpreads();
         if (proposal.isDone()) {
             nextCommand(replica.state(), now)
-                    .ifPresent(command -> proposal = submit(
-                            new MetadataMachine.Request(new UUID(random.nextLong(), random.nextLong()), command)));
+                    .ifPresent(command -> proposal = log(new UUID(random.nextLong(), random.nextLong()), command));
         }
     }
 
@@ -241,10 +252,10 @@ final class MetadataLeader {
         if (state.version() == 0) {
             return Optional.of(new Command.SetVoters(replica.asFounded(), 0));
         }
-        if (hasUnrecordedLoss(state)) {
-            Era era = Era.of(term);
-            List<String> survivors = replica.raft().status().members();
-            return Optional.of(new Command.SetVoters(state.metadata().rescuedOn(survivors, era.number()), era.start()));
+        if (!continuity.holds(now)) {
+            // No poll is taken meanwhile.
+            heartbeats.listenAfresh(now);
+            return continuity.due();
         }
         unrest.note(heartbeats.silent(state, now), now);
         List<NodeInfo> corrections = heartbeats.corrections(state, now);
@@ -257,7 +268,7 @@ final class MetadataLeader {
         if (due.isPresent()) {
             return due;
         }
-        Set<UUID> doubtful = replica.doubtfulGroups().ids(now);
+        Set<UUID> doubtful = replica.doubtfulGroups().epochs(now).keySet();
         boolean starved = unrest.prevailsAmong(state.nodes().size(), now);
         // A starved node is late with its disk's probe too.
         Set<String> badDisks = starved ? Set.of() : heartbeats.withBadDisks(state);

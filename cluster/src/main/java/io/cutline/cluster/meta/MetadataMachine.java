@@ -5,6 +5,7 @@ import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Tag;
 import java.io.IOException;
@@ -35,9 +36,17 @@ final class MetadataMachine implements Machine {
     @Tag(0)
     record Post(byte[] value) implements Entry {}
 
-    /** A request that is logged twice is applied once, and has the same outcome both times. */
+    /**
+     * A request that is logged twice is applied once, and has the same outcome both times.
+     *
+     * @param reign that of the leader which logged it
+     */
     @Tag(1)
-    record Request(UUID id, Command command) implements Entry {}
+    record Request(UUID id, Command command, @Added(tag = 6) long reign) implements Entry {
+        Request(UUID id, Command command) {
+            this(id, command, 0);
+        }
+    }
 
     sealed interface Outcome {}
 
@@ -80,7 +89,8 @@ final class MetadataMachine implements Machine {
                 metadataBlob = value;
                 yield new Done(state.version());
             }
-            case Request(UUID id, Command command) -> outcomes.computeIfAbsent(id, _ -> run(command));
+            case Request(UUID id, Command command, long reign) ->
+                outcomes.computeIfAbsent(id, _ -> run(command, reign));
         };
         if (outcomes.size() > REMEMBERED_REQUESTS) {
             outcomes.pollFirstEntry();
@@ -92,17 +102,17 @@ final class MetadataMachine implements Machine {
         return outcome;
     }
 
-    private Outcome run(Command command) {
+    private Outcome run(Command command, long reign) {
         ClusterState next;
         try {
-            next = command.applyTo(state);
+            next = Succession.next(state, command, reign);
         } catch (RuntimeException e) {
             // Even a bug is only a refusal: thrown, it would stop every voter at this entry for ever.
             CutlineException coded = CutlineException.of(e);
             return new Refused(coded.code(), coded.getMessage());
         }
-        if (!next.equals(state)) {
-            state = next.withVersion(next.version() + 1);
+        if (next.version() != state.version()) {
+            state = next;
             onChange.run();
         }
         return new Done(state.version());

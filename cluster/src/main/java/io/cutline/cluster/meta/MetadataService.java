@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.Replica;
+import io.cutline.cluster.state.Doubt;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.MetadataBlob;
@@ -12,6 +13,7 @@ import io.cutline.core.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -31,8 +33,22 @@ public final class MetadataService implements MetadataBlob {
     private final Duration rebuildAfter;
     private final Duration writeLease;
     private final RandomGenerator random;
+    private final StateKeeper keeper;
+    private volatile boolean halted;
+    private volatile List<Doubt> doubts = List.of();
     private volatile Optional<MetadataReplica> replica = Optional.empty();
     private Optional<MetadataLeader> leader = Optional.empty();
+
+    /** For a node that stores no state. */
+    MetadataService(
+            Transport transport,
+            RaftHost host,
+            Scheduler scheduler,
+            Duration rebuildAfter,
+            Duration writeLease,
+            RandomGenerator random) {
+        this(transport, host, scheduler, rebuildAfter, writeLease, random, StateKeeper.NONE);
+    }
 
     /** @param writeLease the length of those that it grants. It must be the same on every voter */
     public MetadataService(
@@ -41,18 +57,30 @@ public final class MetadataService implements MetadataBlob {
             Scheduler scheduler,
             Duration rebuildAfter,
             Duration writeLease,
-            RandomGenerator random) {
+            RandomGenerator random,
+            StateKeeper keeper) {
         if (writeLease.compareTo(Lease.LENGTH) < 0) {
             throw new IllegalArgumentException(
                     "a write lease must outlast the lease on queries, which " + writeLease + " does not");
         }
+        this.keeper = keeper;
         this.host = host;
         this.writeLease = writeLease;
         this.scheduler = scheduler;
         this.rebuildAfter = rebuildAfter;
         this.random = random;
-        serve(transport, MetadataCalls.POLL, MetadataLeader::poll);
-        serve(transport, MetadataCalls.SYNC, MetadataLeader::sync);
+        serveAnyway(
+                transport,
+                MetadataCalls.POLL,
+                (leading, poll) -> hear(leading, poll.witness())
+                        .map(halt -> CompletableFuture.completedFuture(new MetadataCalls.Answer(halt, 0, 0)))
+                        .orElseGet(() -> ready(leading).poll(poll)));
+        serveAnyway(
+                transport,
+                MetadataCalls.SYNC,
+                (leading, sync) -> hear(leading, Optional.of(sync.witness()))
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> ready(leading).sync(sync.held())));
         serve(transport, MetadataCalls.SUBMIT, MetadataLeader::submit);
         serve(transport, MetadataCalls.SPREAD, MetadataLeader::spread);
         serve(transport, MetadataCalls.SPREAD_TO_LEASED, MetadataLeader::spreadToLeased);
@@ -66,14 +94,28 @@ public final class MetadataService implements MetadataBlob {
 
     private <Q, R> void serve(
             Transport transport, Rpc<Q, R> rpc, BiFunction<MetadataLeader, Q, CompletableFuture<R>> handler) {
+        serveAnyway(transport, rpc, (leading, request) -> handler.apply(ready(leading), request));
+    }
+
+    private static MetadataLeader ready(MetadataLeader leader) {
+        return Optional.of(leader).filter(MetadataLeader::isReady).orElseThrow(MetadataLeader::deposed);
+    }
+
+    /** Gives the answer of a leader that has halted. */
+    private static Optional<MetadataCalls.StateUpdate> hear(
+            MetadataLeader leader, Optional<MetadataCalls.Witness> witness) {
+        witness.ifPresent(leader.continuity()::hear);
+        return leader.continuity().halt().map(MetadataCalls.Halted::new);
+    }
+
+    /** Also while the leader is not ready. */
+    private <Q, R> void serveAnyway(
+            Transport transport, Rpc<Q, R> rpc, BiFunction<MetadataLeader, Q, CompletableFuture<R>> handler) {
         transport.serve(
                 rpc,
                 (_, request) -> CompletableFuture.completedFuture(request)
                         .thenComposeAsync(
-                                _ -> handler.apply(
-                                        leader().filter(MetadataLeader::isReady).orElseThrow(MetadataLeader::deposed),
-                                        request),
-                                scheduler));
+                                _ -> handler.apply(leader().orElseThrow(MetadataLeader::deposed), request), scheduler));
     }
 
     /** Opens this node's replica, in place of one that was closed. */
@@ -90,6 +132,18 @@ public final class MetadataService implements MetadataBlob {
     private void tick() {
         replica.ifPresent(open -> open.doubtfulGroups().look(scheduler.nanoTime()));
         leader().ifPresent(MetadataLeader::tick);
+        Optional<Continuity> continuity = leader.map(MetadataLeader::continuity);
+        halted = continuity.flatMap(Continuity::halt).isPresent();
+        doubts = continuity.map(known -> known.doubts(scheduler.nanoTime())).orElse(List.of());
+    }
+
+    /** Whether this node leads the metadata, and yet serves nobody until an override. */
+    public boolean isHalted() {
+        return halted;
+    }
+
+    public List<Doubt> doubts() {
+        return doubts;
     }
 
     private Optional<MetadataLeader> leader() {
@@ -100,7 +154,8 @@ public final class MetadataService implements MetadataBlob {
         if (leader.isEmpty()) {
             replica.ifPresent(open -> open.leadingTerm().ifPresent(term -> {
                 LOG.info("Leading the metadata in term {}", term);
-                leader = Optional.of(new MetadataLeader(open, term, scheduler, rebuildAfter, writeLease, random));
+                leader = Optional.of(
+                        new MetadataLeader(open, term, scheduler, rebuildAfter, writeLease, random, keeper));
             }));
         }
         return leader;
@@ -108,7 +163,14 @@ public final class MetadataService implements MetadataBlob {
 
     @Override
     public OptionalLong leadingTerm() {
-        return replica.map(MetadataReplica::leadingTerm).orElse(OptionalLong.empty());
+        return replica.filter(open -> Continuity.goesOn(open.state(), keeper))
+                .map(MetadataReplica::leadingTerm)
+                .orElse(OptionalLong.empty());
+    }
+
+    @Override
+    public long cutIds() {
+        return replica.map(open -> open.state().history().lastLoss().cutIds()).orElse(0L);
     }
 
     @Override

@@ -5,7 +5,9 @@ import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.Fences;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.History;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.LastServed;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.cluster.state.Role;
 import io.cutline.cluster.state.User;
@@ -27,6 +29,7 @@ import java.util.stream.IntStream;
  * @param deleted likewise
  * @param roles likewise
  * @param fences likewise
+ * @param history without its reigns, which are many and seldom change
  */
 record StateDelta(
         long version,
@@ -40,7 +43,10 @@ record StateDelta(
         Optional<Map<String, Deletion>> deletions,
         @Added(tag = 0, skippable = true) Optional<List<UUID>> deleted,
         @Added(tag = 1) Optional<Map<String, Role>> roles,
-        @Added(tag = 3) Optional<Fences> fences) {
+        @Added(tag = 3) Optional<Fences> fences,
+        @Added(tag = 6) Optional<History> history,
+        @Added(tag = 7) Optional<List<History.Reign>> reigns,
+        @Added(tag = 8) Optional<List<LastServed>> lastServed) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -63,7 +69,11 @@ record StateDelta(
                 Optional.of(to.deletions()).filter(deletions -> !deletions.equals(from.deletions())),
                 Optional.of(to.deleted()).filter(deleted -> !deleted.equals(from.deleted())),
                 Optional.of(to.roles()).filter(roles -> !roles.equals(from.roles())),
-                Optional.of(to.fences()).filter(fences -> !fences.equals(from.fences())));
+                Optional.of(to.fences()).filter(fences -> !fences.equals(from.fences())),
+                to.past().map(history -> history.withReigns(List.of())),
+                Optional.of(to.history().reigns())
+                        .filter(reigns -> !reigns.equals(from.history().reigns())),
+                Optional.of(to.lastServed()).filter(notes -> !notes.equals(from.lastServed())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -101,6 +111,9 @@ record StateDelta(
                 deletions.orElse(from.deletions()),
                 deleted.orElse(from.deleted()),
                 roles.orElse(from.roles()),
-                fences.or(from::fencing));
+                fences.or(from::fencing),
+                history.map(
+                        known -> known.withReigns(reigns.orElse(from.history().reigns()))),
+                lastServed.orElse(from.lastServed()));
     }
 }

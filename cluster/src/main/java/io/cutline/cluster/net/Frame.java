@@ -2,6 +2,7 @@ package io.cutline.cluster.net;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Tag;
 import io.cutline.core.wire.WireIn;
@@ -64,9 +65,13 @@ sealed interface Frame {
     @Tag(2)
     record Welcome() implements Frame {}
 
-    /** It names the cluster each time, because a node may join one after it has connected. */
+    /** It names the cluster and the history of its metadata each time, because a node may join one after it has connected. */
     @Tag(3)
-    record Request(long id, Optional<UUID> cluster, String rpc) implements Frame {}
+    record Request(
+            long id,
+            Optional<UUID> cluster,
+            String rpc,
+            @Added(tag = 6) long history) implements Frame {}
 
     @Tag(4)
     record Cancel(long id) implements Frame {}

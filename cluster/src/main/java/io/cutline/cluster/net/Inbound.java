@@ -106,7 +106,9 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                     "it belongs to another cluster, " + services.cluster().orElseThrow());
             return;
         }
+        // The connection stays, since the call that takes a node into another history is answered over it.
         services.find(request.rpc())
+                .filter(_ -> request.cluster().isEmpty() || request.history() == services.history())
                 .ifPresentOrElse(
                         service -> answer(request.id(), service, body),
                         () -> channelWriter.send(new Frame.NotServed(request.id()).encode()));

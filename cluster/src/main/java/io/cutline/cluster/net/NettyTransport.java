@@ -128,6 +128,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
         services.joinCluster(cluster);
     }
 
+    /** From now on, calls by name pass only between this node and those in the same history of the cluster's metadata. */
+    public void joinHistory(long history) {
+        services.joinHistory(history);
+    }
+
     @Override
     public String self() {
         return self;
@@ -176,7 +181,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     private <Q, R> void send(Route route, Rpc<Q, R> rpc, Q request, Duration timeout, CompletableFuture<R> reply) {
         long id = lastCallId.incrementAndGet();
-        ByteBuf frame = new Frame.Request(id, route.node().flatMap(_ -> services.cluster()), rpc.name())
+        ByteBuf frame = new Frame.Request(
+                        id, route.node().flatMap(_ -> services.cluster()), rpc.name(), services.history())
                 .encode(out -> rpc.request().write(out, request));
         connections
                 .compute(route, (_, open) -> open == null || open.isClosed() ? connect(route) : open)

@@ -46,6 +46,7 @@ final class Services {
     private final Map<String, Service<?, ?>> byName = new ConcurrentHashMap<>();
     private final AtomicLong reportAtNanos = new AtomicLong(System.nanoTime());
     private volatile Optional<UUID> cluster = Optional.empty();
+    private volatile long history;
 
     void add(Service<?, ?> service) {
         byName.put(service.rpc().name(), service);
@@ -57,6 +58,14 @@ final class Services {
 
     Optional<UUID> cluster() {
         return cluster;
+    }
+
+    long history() {
+        return history;
+    }
+
+    void joinHistory(long id) {
+        history = id;
     }
 
     void joinCluster(UUID id) {

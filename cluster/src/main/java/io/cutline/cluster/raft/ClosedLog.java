@@ -1,6 +1,7 @@
 package io.cutline.cluster.raft;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -77,6 +78,28 @@ public final class ClosedLog {
                 .setIndex(state.index())
                 .setConfigurationEntry(RatisRun.configurationOf(List.of(voter)))
                 .build());
+    }
+
+    /** The last sound entry that would reach the machine, committed or not. Changes nothing. */
+    public Optional<Machine.Position> lastSubmitted() throws IOException {
+        List<Machine.Position> found = new ArrayList<>();
+        for (LogSegment segment : segments().reversed()) {
+            LogSegment.Contents contents = segment.read(entry -> {
+                ByteBuffer part = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+                if (part.hasRemaining()
+                        && part.getLong() == entry.getTerm()
+                        && (part.get() & (EntryChunk.LAST | EntryChunk.MARKER)) == EntryChunk.LAST) {
+                    found.add(new Machine.Position(entry.getTerm(), entry.getIndex()));
+                }
+            });
+            if (contents.rotten()) {
+                throw new CorruptReplicaException(segment.file() + " is damaged", null);
+            }
+            if (!found.isEmpty()) {
+                return Optional.of(found.getLast());
+            }
+        }
+        return Optional.empty();
     }
 
     private List<LogSegment> segments() throws IOException {

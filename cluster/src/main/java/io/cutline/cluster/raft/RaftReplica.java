@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IORunnable;
 
 /** This node's member of one Raft group. Thread-safe, and only {@link #close} blocks. */
 public interface RaftReplica extends LeaderLog, AutoCloseable {
@@ -101,8 +102,15 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
      * For an operator: goes on with only these members, although acknowledged writes may be lost, and in no term below
      * {@code leastTerm}. Call it on each. It fails with VERSION_CONFLICT if the group has got further since this replica was
      * {@code seen}, for the call may be of any age, and what was acknowledged since is no part of the loss.
+     *
+     * @param first runs once the call is found current, before anything changes, and while the replica takes no message
      */
-    CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm, Optional<Sighting> seen);
+    CompletableFuture<Void> forceMembers(
+            List<String> survivors, long leastTerm, Optional<Sighting> seen, IORunnable first);
+
+    default CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm, Optional<Sighting> seen) {
+        return forceMembers(survivors, leastTerm, seen, () -> {});
+    }
 
     /** Moves on to this term, if it is higher. An ordinary election follows, so nothing is lost. */
     CompletableFuture<Void> skipToTerm(long term);

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IORunnable;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -246,7 +247,8 @@ final class RatisReplica implements RaftReplica, LogView {
 
     /** The survivors are written as the configuration after the end of the log, and a recovery election among them follows. */
     @Override
-    public CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm, Optional<Sighting> seen) {
+    public CompletableFuture<Void> forceMembers(
+            List<String> survivors, long leastTerm, Optional<Sighting> seen, IORunnable first) {
         return inbox.handle(() -> {
             if (!survivors.contains(wiring.transport().self())) {
                 throw ErrorCode.BAD_REQUEST.error("this node is not among the survivors ", survivors);
@@ -258,6 +260,7 @@ final class RatisReplica implements RaftReplica, LogView {
                             wiring.transport().self(),
                             " was not forced. See the cluster's health, and try again if it is still red");
                 }
+                first.run();
                 LogEntryProto configuration = LogEntryProto.newBuilder()
                         .setTerm(term())
                         .setIndex(last().index() + 1)

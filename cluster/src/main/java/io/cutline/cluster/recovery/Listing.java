@@ -62,11 +62,7 @@ final class Listing {
     }
 
     private Optional<UUID> indexIn(ClusterState state) {
-        return state.indices().values().stream()
-                .filter(index ->
-                        index.groups().stream().anyMatch(listed -> listed.id().equals(group)))
-                .map(IndexInfo::uuid)
-                .findAny();
+        return state.indexOf(group).map(IndexInfo::uuid);
     }
 
     /** Whether metadata has said that the group had started, whatever it says now. */

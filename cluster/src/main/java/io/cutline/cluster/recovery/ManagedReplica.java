@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -154,7 +155,7 @@ final class ManagedReplica {
             if (awaitsSalvage(assignment.group())) {
                 salvage(assignment);
             }
-            if (!awaitsOperator(assignment) && prepare(assignment.group())) {
+            if (!awaitsOperator(assignment) && isBeyondDoubt(assignment.group()) && prepare(assignment.group())) {
                 try (OpenReplica replica = open(assignment)) {
                     open = Optional.of(replica);
                     damaged = false;
@@ -246,6 +247,19 @@ final class ManagedReplica {
                 .forEach(index -> toldOfLoss = context.metadata().submit(new Command.NoteLoss(index.uuid(), epoch)));
     }
 
+    /** A replica that a peer leads is not the only one, whatever the metadata thinks it may be. */
+    private boolean isBeyondDoubt(GroupInfo group) throws IOException, InterruptedException {
+        Optional<String> objection = context.starts().objectionTo(group);
+        if (objection.isPresent() && !(whole && askPeers(group).haveLeader())) {
+            trouble = objection.get();
+            return false;
+        }
+        if (whole && objection.isEmpty()) {
+            orders.await(context.starts().resume(group), group);
+        }
+        return true;
+    }
+
     /** Makes the folder fit to be opened, or says that it is not. An empty replica of a started group needs peers to learn from. */
     private boolean prepare(GroupInfo group) throws IOException, InterruptedException {
         boolean outdated = folder.exists() && (isOutgrown(group) || predatesRescue(group) || folder.has(Mark.AHEAD));
@@ -322,8 +336,11 @@ final class ManagedReplica {
     private boolean peersHaveEveryWrite(GroupInfo group) throws InterruptedException {
         // What a replica held before a rescue, an operator has given up.
         long committed = damaged && !predatesRescue(group) ? CommitMark.of(log(group)) : CommitMark.NONE;
-        return new PeerReports(group, orders.await(context.peers().askPeers(group.voterHosts(), id), group))
-                .haveEveryWrite(committed);
+        return askPeers(group).haveEveryWrite(committed);
+    }
+
+    private PeerReports askPeers(GroupInfo group) throws InterruptedException {
+        return new PeerReports(group, orders.await(context.peers().askPeers(group.voterHosts(), id), group));
     }
 
     private Path log(GroupInfo group) {
@@ -359,6 +376,7 @@ final class ManagedReplica {
         Reconfigurer reconfigurer = new Reconfigurer(replica, orders, context);
         Listing listing = listing();
         List<String> self = List.of(context.self());
+        CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
         while (orders.current() instanceof ReplicaCommands.Keep(ReplicaAssignment assignment)) {
             GroupInfo group = assignment.group();
             boolean logIsAlone = replica.raft().status().members().equals(self);
@@ -381,6 +399,7 @@ final class ManagedReplica {
                 admitted = true;
                 markWhole();
                 folder.deleteAside();
+                resumed = resumed.isDone() ? context.starts().resume(group) : resumed;
             }
             if (damaged) {
                 reconfigurer.stepDown(group);
@@ -436,11 +455,12 @@ final class ManagedReplica {
                 : remains;
     }
 
-    CompletableFuture<Void> force(List<String> survivors, long leastTerm, Optional<RaftReplica.Sighting> seen) {
+    CompletableFuture<Void> force(
+            List<String> survivors, long leastTerm, Optional<RaftReplica.Sighting> seen, IORunnable first) {
         return open.orElseThrow(
                         () -> ErrorCode.UNAVAILABLE.error("the replica of group ", id, " is not open: ", trouble))
                 .raft()
-                .forceMembers(survivors, leastTerm, seen);
+                .forceMembers(survivors, leastTerm, seen, first);
     }
 
     void assign(ReplicaAssignment assignment) {
@@ -461,6 +481,10 @@ final class ManagedReplica {
 
     void stop() {
         orders.give(ReplicaCommands.Plain.STOP);
+    }
+
+    boolean isOpen() {
+        return open.isPresent();
     }
 
     boolean wasAdmitted() {

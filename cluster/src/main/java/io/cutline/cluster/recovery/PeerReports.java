@@ -20,8 +20,11 @@ record PeerReports(GroupInfo group, Map<String, ReplicaReport> byNode) {
      * @param committed how far this node knows the log to have gone. Old disks look intact, and only this shows them up
      */
     boolean haveEveryWrite(long committed) {
-        return byNode.values().stream().anyMatch(ReplicaReport::leads)
-                || (meetsEveryQuorum(group.members(), this::isSound) && coverTarget() && reach(committed));
+        return haveLeader() || (meetsEveryQuorum(group.members(), this::isSound) && coverTarget() && reach(committed));
+    }
+
+    boolean haveLeader() {
+        return byNode.values().stream().anyMatch(ReplicaReport::leads);
     }
 
     private static boolean meetsEveryQuorum(List<String> voters, Predicate<String> nodes) {

@@ -1,6 +1,8 @@
 package io.cutline.cluster.recovery;
 
+import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.state.Doubt;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
@@ -20,13 +22,20 @@ public final class ReplicaCalls {
     private static final Duration FORCE_TIMEOUT = Duration.ofSeconds(30);
 
     /** {@code stateVersion} is that of the newest state that the node has seen. */
-    public record NodeReport(long stateVersion, Map<UUID, ReplicaReport> replicas) {}
+    public record NodeReport(
+            long stateVersion,
+            Map<UUID, ReplicaReport> replicas,
+            @Added(tag = 6, skippable = true) List<Doubt> doubts) {
+        public NodeReport(long stateVersion, Map<UUID, ReplicaReport> replicas) {
+            this(stateVersion, replicas, List.of());
+        }
+    }
 
     record Force(
             UUID group,
             List<String> survivors,
-            @Added(tag = 0) long leastTerm,
-            @Added(tag = 1) Optional<RaftReplica.Sighting> seen) {}
+            @Added(tag = 1) Optional<RaftReplica.Sighting> seen,
+            @Added(tag = 6) Optional<LossPlan> plan) {}
 
     static final Rpc<Rpc.Empty, NodeReport> NODE =
             Rpc.of("replicas.node", Rpc.Lane.CONTROL, Rpc.Empty.class, NodeReport.class);
@@ -51,19 +60,23 @@ public final class ReplicaCalls {
                 nodes.stream().filter(node -> !node.equals(transport.self())).toList(), REPLICA, group);
     }
 
-    /** Makes the survivors the group's only voters from {@code leastTerm} on at the earliest, although writes may be lost. */
+    /** Makes the survivors the group's only voters, although writes may be lost. Only the metadata's group has a plan. */
     public CompletableFuture<Void> force(
-            UUID group, List<String> survivors, long leastTerm, Function<String, RaftReplica.Sighting> seenOn) {
-        return CompletableFuture.allOf(survivors.stream()
+            UUID group,
+            List<String> survivors,
+            Optional<LossPlan> plan,
+            Function<String, RaftReplica.Sighting> seenOn) {
+        Function<Boolean, CompletableFuture<Void>> forceWhereSelfIs = self -> CompletableFuture.allOf(survivors.stream()
+                .filter(node -> node.equals(transport.self()) == self)
                 .map(node -> transport.call(
-                        node,
-                        FORCE,
-                        new Force(group, survivors, leastTerm, Optional.of(seenOn.apply(node))),
-                        FORCE_TIMEOUT))
+                        node, FORCE, new Force(group, survivors, Optional.of(seenOn.apply(node)), plan), FORCE_TIMEOUT))
                 .toArray(CompletableFuture<?>[]::new));
+        // This node comes last, since a plan takes it into a history from which it cannot call the others.
+        return forceWhereSelfIs.apply(false).thenCompose(_ -> forceWhereSelfIs.apply(true));
     }
 
-    private <Q, R> CompletableFuture<Map<String, R>> gather(Collection<String> nodes, Rpc<Q, R> rpc, Q request) {
+    /** The answers of those nodes that give one in good time. */
+    public <Q, R> CompletableFuture<Map<String, R>> gather(Collection<String> nodes, Rpc<Q, R> rpc, Q request) {
         Map<String, R> answers = new ConcurrentSkipListMap<>();
         return CompletableFuture.allOf(nodes.stream()
                         .map(node -> transport

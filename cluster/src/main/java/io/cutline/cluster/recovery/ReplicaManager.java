@@ -2,7 +2,9 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.health.PeerHealth;
+import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.state.Doubt;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
@@ -22,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +37,13 @@ public final class ReplicaManager implements AutoCloseable {
     private static final int REST_PER_WORK = 50;
 
     /** What the replicas of one node share. */
-    record Context(String self, MetadataClient metadata, ReplicaCalls peers, PeerHealth health, Semaphore opening) {}
+    record Context(
+            String self,
+            MetadataClient metadata,
+            ReplicaCalls peers,
+            PeerHealth health,
+            Semaphore opening,
+            StartCheck starts) {}
 
     /** What this node should hold. */
     public interface Duties {
@@ -46,6 +55,12 @@ public final class ReplicaManager implements AutoCloseable {
         record Known(Map<UUID, ReplicaAssignment> replicas, boolean complete, Set<UUID> deleted) {}
 
         Known now();
+
+        /** What this node knows to be waiting for an operator, besides its replicas. */
+        List<Doubt> doubts();
+
+        /** Called just before its replica of the metadata is forced. */
+        void enter(LossPlan plan) throws IOException;
     }
 
     private final Context context;
@@ -59,22 +74,33 @@ public final class ReplicaManager implements AutoCloseable {
     private boolean closed;
 
     public ReplicaManager(
-            Transport transport, PeerHealth health, MetadataClient metadata, DataFolder folder, Duties duties) {
+            Transport transport,
+            PeerHealth health,
+            MetadataClient metadata,
+            DataFolder folder,
+            Duties duties,
+            StartCheck starts) {
         int parallelOpens = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
         this.context = new Context(
-                transport.self(), metadata, new ReplicaCalls(transport), health, new Semaphore(parallelOpens));
+                transport.self(), metadata, new ReplicaCalls(transport), health, new Semaphore(parallelOpens), starts);
         this.folder = folder;
         this.duties = duties;
         transport.serve(ReplicaCalls.NODE, (_, _) -> report());
         transport.serve(ReplicaCalls.REPLICA, (_, group) -> require(group).report());
-        transport.serve(
-                ReplicaCalls.FORCE,
-                (_, force) -> require(force.group())
-                        .force(force.survivors(), force.leastTerm(), force.seen())
-                        .thenApply(_ -> Rpc.Empty.INSTANCE));
+        transport.serve(ReplicaCalls.FORCE, (_, force) -> force(force).thenApply(_ -> Rpc.Empty.INSTANCE));
         metadata.listen(_ -> reconciler.execute(this::reconcile));
         reconciler.repeat(RECONCILE_EVERY, this::reconcile);
         scrubber.schedule(LEAST_REST, () -> scrubAfter(new UUID(0, 0)));
+    }
+
+    private CompletableFuture<Void> force(ReplicaCalls.Force force) {
+        Optional<LossPlan> plan = force.plan();
+        long leastTerm = plan.map(known -> known.era().start()).orElse(0L);
+        return require(force.group()).force(force.survivors(), leastTerm, force.seen(), () -> {
+            if (plan.isPresent()) {
+                duties.enter(plan.get());
+            }
+        });
     }
 
     private synchronized void reconcile() {
@@ -102,10 +128,13 @@ public final class ReplicaManager implements AutoCloseable {
 
     /** Whether the group is being deleted, and this node has no replica of it open and will open none. Never waits. */
     public boolean hasClosed(UUID group) {
-        return applied.deleted().contains(group)
-                && Optional.ofNullable(replicas.get(group))
-                        .map(ManagedReplica::hasEnded)
-                        .orElse(true);
+        return applied.deleted().contains(group) && hasEnded(group);
+    }
+
+    private boolean hasEnded(UUID group) {
+        return Optional.ofNullable(replicas.get(group))
+                .map(ManagedReplica::hasEnded)
+                .orElse(true);
     }
 
     /**
@@ -158,7 +187,7 @@ public final class ReplicaManager implements AutoCloseable {
                                 replica.getValue().report().thenAccept(report -> reports.put(replica.getKey(), report)))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ ->
-                        new ReplicaCalls.NodeReport(context.metadata().state().version(), reports));
+                        new ReplicaCalls.NodeReport(context.metadata().state().version(), reports, duties.doubts()));
     }
 
     private void scrubAfter(UUID last) {
@@ -179,9 +208,22 @@ public final class ReplicaManager implements AutoCloseable {
                 .join();
     }
 
+    /** As {@link #close}, and then tells the metadata how far the only replicas got. */
+    public void closeForGood() {
+        List<UUID> serving = replicas.entrySet().stream()
+                .filter(replica -> replica.getValue().isOpen())
+                .map(Map.Entry::getKey)
+                .toList();
+        close();
+        context.starts().noteStop(serving.stream().filter(this::hasEnded).collect(Collectors.toSet()));
+    }
+
     /** Closes the replicas, and leaves their files. */
     @Override
     public synchronized void close() {
+        if (closed) {
+            return;
+        }
         closed = true;
         reconciler.close();
         scrubber.close();

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param deletions the indices that are being deleted. They are not among {@code indices}
  * @param deleted the last indices whose deletion began, oldest first. They tell a node that was away what was not merely forgotten
  * @param fencing the {@link #fences}, unless there are none
+ * @param past empty in a state that only earlier builds have changed
  */
 public record ClusterState(
         long version,
@@ -32,7 +33,9 @@ public record ClusterState(
         Map<String, Deletion> deletions,
         @Added(tag = 0, skippable = true) List<UUID> deleted,
         @Added(tag = 2) Map<String, Role> roles,
-        @Added(tag = 3) Optional<Fences> fencing) {
+        @Added(tag = 3) Optional<Fences> fencing,
+        @Added(tag = 6) Optional<History> past,
+        @Added(tag = 7) List<LastServed> lastServed) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
     private static final int DELETIONS_REMEMBERED = 500;
 
@@ -48,7 +51,18 @@ public record ClusterState(
 
     /** A state without users or deletions. */
     public ClusterState(long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices, GroupInfo metadata) {
-        this(version, nodes, indices, metadata, Map.of(), Map.of(), List.of(), Map.of(), Optional.empty());
+        this(
+                version,
+                nodes,
+                indices,
+                metadata,
+                Map.of(),
+                Map.of(),
+                List.of(),
+                Map.of(),
+                Optional.empty(),
+                Optional.empty(),
+                List.of());
     }
 
     /** A state that no group replicates. */
@@ -210,12 +224,55 @@ public record ClusterState(
         return Stream.concat(Stream.of(metadata), dataGroups());
     }
 
+    /** The index that has this group. */
+    public Optional<IndexInfo> indexOf(UUID group) {
+        return indices.values().stream()
+                .filter(index ->
+                        index.groups().stream().anyMatch(listed -> listed.id().equals(group)))
+                .findAny();
+    }
+
+    public History history() {
+        return past.orElse(History.NONE);
+    }
+
+    public Ancestry ancestry() {
+        return new Ancestry(version, history());
+    }
+
+    public ClusterState withHistory(History history) {
+        return new ClusterState(
+                version,
+                nodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                Optional.of(history),
+                lastServed);
+    }
+
+    public ClusterState withLastServed(List<LastServed> notes) {
+        return new ClusterState(
+                version, nodes, indices, metadata, users, deletions, deleted, roles, fencing, past, notes);
+    }
+
+    public ClusterState withVoters(GroupInfo voters) {
+        return new ClusterState(
+                version, nodes, indices, voters, users, deletions, deleted, roles, fencing, past, lastServed);
+    }
+
     public ClusterState withVersion(long newVersion) {
-        return new ClusterState(newVersion, nodes, indices, metadata, users, deletions, deleted, roles, fencing);
+        return new ClusterState(
+                newVersion, nodes, indices, metadata, users, deletions, deleted, roles, fencing, past, lastServed);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
-        return new ClusterState(version, newNodes, indices, metadata, users, deletions, deleted, roles, fencing);
+        return new ClusterState(
+                version, newNodes, indices, metadata, users, deletions, deleted, roles, fencing, past, lastServed);
     }
 
     /** As {@link #withNodes}, and it remembers the leases of the processes that cease to be listed as up. */
@@ -225,7 +282,8 @@ public record ClusterState(
     }
 
     public ClusterState withRoles(Map<String, Role> newRoles) {
-        return new ClusterState(version, nodes, indices, metadata, users, deletions, deleted, newRoles, fencing);
+        return new ClusterState(
+                version, nodes, indices, metadata, users, deletions, deleted, newRoles, fencing, past, lastServed);
     }
 
     public ClusterState withEachIndex(UnaryOperator<IndexInfo> change) {
@@ -238,12 +296,24 @@ public record ClusterState(
                 deletions,
                 deleted,
                 roles,
-                fencing);
+                fencing,
+                past,
+                lastServed);
     }
 
     public ClusterState withFences(Fences fences) {
         return new ClusterState(
-                version, nodes, indices, metadata, users, deletions, deleted, roles, Optional.of(fences));
+                version,
+                nodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles,
+                Optional.of(fences),
+                past,
+                lastServed);
     }
 
     /** For metadata that goes on from here although it may have gone further: it may have revoked any user, and listed any process. */
@@ -254,13 +324,15 @@ public record ClusterState(
     }
 
     public ClusterState withUsers(Map<String, User> newUsers) {
-        return new ClusterState(version, nodes, indices, metadata, newUsers, deletions, deleted, roles, fencing);
+        return new ClusterState(
+                version, nodes, indices, metadata, newUsers, deletions, deleted, roles, fencing, past, lastServed);
     }
 
     public ClusterState withIndex(IndexInfo index) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.put(index.name(), index);
-        return new ClusterState(version, nodes, changed, metadata, users, deletions, deleted, roles, fencing);
+        return new ClusterState(
+                version, nodes, changed, metadata, users, deletions, deleted, roles, fencing, past, lastServed);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {
@@ -270,7 +342,8 @@ public record ClusterState(
                 .distinct()
                 .toList();
         List<UUID> last = all.subList(Math.max(0, all.size() - DELETIONS_REMEMBERED), all.size());
-        return new ClusterState(version, nodes, indices, metadata, users, changed, last, roles, fencing);
+        return new ClusterState(
+                version, nodes, indices, metadata, users, changed, last, roles, fencing, past, lastServed);
     }
 
     /**
@@ -280,7 +353,8 @@ public record ClusterState(
     public ClusterState withoutRecordOf(Predicate<Deletion> overridden) {
         List<UUID> kept = new ArrayList<>(deleted);
         deletions.values().stream().filter(overridden).map(Deletion::index).forEach(kept::remove);
-        return new ClusterState(version, nodes, indices, metadata, users, deletions, kept, roles, fencing);
+        return new ClusterState(
+                version, nodes, indices, metadata, users, deletions, kept, roles, fencing, past, lastServed);
     }
 
     /** Without the index of this name, or its deletion. */
@@ -294,7 +368,8 @@ public record ClusterState(
         changed.keySet().removeIf(names.negate());
         Map<String, Deletion> pending = new TreeMap<>(deletions);
         pending.keySet().removeIf(names.negate());
-        return new ClusterState(version, nodes, changed, metadata, users, pending, deleted, roles, fencing);
+        return new ClusterState(
+                version, nodes, changed, metadata, users, pending, deleted, roles, fencing, past, lastServed);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -306,6 +381,16 @@ public record ClusterState(
         changed.replaceAll((_, index) ->
                 index.withGroups(index.groups().stream().map(replace).toList()));
         return new ClusterState(
-                version, nodes, changed, replace.apply(metadata), users, deletions, deleted, roles, fencing);
+                version,
+                nodes,
+                changed,
+                replace.apply(metadata),
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed);
     }
 }

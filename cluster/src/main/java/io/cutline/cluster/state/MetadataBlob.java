@@ -5,8 +5,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** One value that the metadata's leader keeps in the metadata log, for a layer above. Only that layer can read it. */
 public interface MetadataBlob {
-    /** The term in which this node leads the metadata, with every earlier post applied. It may have been deposed. */
+    /** The term in which this node leads the metadata, with every earlier post applied. It may have been deposed. None while the metadata waits for an override. */
     OptionalLong leadingTerm();
+
+    /** The start of the {@link CutIds} of the history that this node leads. */
+    long cutIds();
 
     /** The newest post applied here, or no bytes. */
     byte[] current();

@@ -75,11 +75,28 @@ class DiscoveryRoundTest {
 
     private static Hello hello(String name, boolean asked, String firstSeed) {
         return new Hello(
-                name, UUID.randomUUID(), name + ":1", Optional.empty(), asked, Optional.of(firstSeed), List.of());
+                name,
+                UUID.randomUUID(),
+                name + ":1",
+                Optional.empty(),
+                asked,
+                Optional.of(firstSeed),
+                List.of(),
+                false,
+                "");
     }
 
     private static Hello member(String name, UUID cluster) {
         Roster roster = new Roster(1, GroupInfo.unstarted(cluster, 0, 0, List.of(name)), Map.of());
-        return new Hello(name, UUID.randomUUID(), name + ":1", Optional.of(roster), false, Optional.empty(), List.of());
+        return new Hello(
+                name,
+                UUID.randomUUID(),
+                name + ":1",
+                Optional.of(roster),
+                false,
+                Optional.empty(),
+                List.of(),
+                false,
+                "");
     }
 }

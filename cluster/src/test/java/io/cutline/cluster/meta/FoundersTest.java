@@ -76,7 +76,7 @@ class FoundersTest {
             MetadataClient client = new MetadataClient(node("a"), leader, scheduler, () -> Optional.of(VOTERS));
             try (ClusterAdmin admin = new ClusterAdmin(
                     client,
-                    Optional::empty,
+                    () -> {},
                     new ReplicaCalls(leader),
                     new StatusCollector(leader, scheduler),
                     new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client),

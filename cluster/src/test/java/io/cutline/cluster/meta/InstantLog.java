@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.lucene.util.IORunnable;
 
 /** A host whose one replica leads unless a test says otherwise, and commits each entry a millisecond later. */
 final class InstantLog implements RaftHost, RaftReplica {
@@ -87,7 +88,8 @@ final class InstantLog implements RaftHost, RaftReplica {
     }
 
     @Override
-    public CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm, Optional<Sighting> seen) {
+    public CompletableFuture<Void> forceMembers(
+            List<String> survivors, long leastTerm, Optional<Sighting> seen, IORunnable first) {
         return new CompletableFuture<>();
     }
 

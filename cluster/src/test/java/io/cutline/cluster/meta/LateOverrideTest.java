@@ -103,7 +103,7 @@ class LateOverrideTest {
     private ClusterAdmin admin() {
         return new ClusterAdmin(
                 client,
-                Optional::empty,
+                () -> {},
                 new ReplicaCalls(leader),
                 new StatusCollector(leader, scheduler),
                 new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client),

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.lucene.util.IORunnable;
 
 /** A host whose one replica is a member of a {@link ModelLog}. */
 final class ModelHost implements RaftHost, RaftReplica {
@@ -91,7 +92,8 @@ final class ModelHost implements RaftHost, RaftReplica {
     }
 
     @Override
-    public CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm, Optional<Sighting> seen) {
+    public CompletableFuture<Void> forceMembers(
+            List<String> survivors, long leastTerm, Optional<Sighting> seen, IORunnable first) {
         return new CompletableFuture<>();
     }
 

@@ -51,7 +51,8 @@ class UnstartedGroupsTest {
                             node,
                             () -> Optional.of(FOUNDED),
                             () -> Duration.ZERO,
-                            () -> slowDisks.contains(node.self()))
+                            () -> slowDisks.contains(node.self()),
+                            StateKeeper.NONE)
                     .start(_ -> true, () -> true, _ -> {});
         }
         sim.run(Duration.ofSeconds(2));

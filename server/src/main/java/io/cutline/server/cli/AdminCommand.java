@@ -1,5 +1,6 @@
 package io.cutline.server.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -68,9 +69,28 @@ final class AdminCommand {
         }
     }
 
-    private void call(String method, String path) throws IOException {
-        new RestClient(http).require(method, path, Duration.ofMinutes(2));
+    @Command(
+            name = "rejoin",
+            description =
+                    "Makes the node at --http join the nodes that went on without it. What only it holds is lost to the cluster.")
+    void rejoin() throws IOException {
+        if (call("POST", "/_cluster/_rejoin").path("stopping").asBoolean()) {
+            System.out.println("The node is stopping. Start it again, and it joins the others.");
+        }
+    }
+
+    @Command(
+            name = "confirm-alone",
+            description =
+                    "Lets the node at --http start on a folder of an earlier version, if its cluster has no other node.")
+    void confirmAlone() throws IOException {
+        call("POST", "/_cluster/_confirm_alone");
+    }
+
+    private JsonNode call(String method, String path) throws IOException {
+        JsonNode reply = new RestClient(http).require(method, path, Duration.ofMinutes(2));
         System.out.println("acknowledged");
+        return reply;
     }
 
     private static String escape(String segment) {

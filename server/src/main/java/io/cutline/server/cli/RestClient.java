@@ -42,11 +42,12 @@ record RestClient(String address, Optional<Login> login) {
     }
 
     /** Throws the node's reason if it answers with an error. */
-    void require(String method, String path, Duration timeout) throws IOException {
+    JsonNode require(String method, String path, Duration timeout) throws IOException {
         JsonNode reply = call(method, path, timeout);
         if (reply.has("error")) {
             throw new IOException(reply.at("/error/reason").asText());
         }
+        return reply;
     }
 
     /** Empty if the node does not answer soon. */

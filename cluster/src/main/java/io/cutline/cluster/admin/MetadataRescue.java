@@ -1,0 +1,133 @@
+package io.cutline.cluster.admin;
+
+import io.cutline.cluster.discovery.Discovery;
+import io.cutline.cluster.discovery.Stranger;
+import io.cutline.cluster.history.StoredStates;
+import io.cutline.cluster.meta.Era;
+import io.cutline.cluster.meta.LossPlan;
+import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.recovery.ReplicaCalls;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.BootClock;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One attempt at {@code accept-metadata-loss}. It begins a history of its own, from the best state that any node in reach has stored. */
+public record MetadataRescue(
+        MetadataClient metadata, Discovery discovery, ReplicaCalls replicas, StoredStates storedStates)
+        implements ClusterAdmin.Action {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataRescue.class);
+
+    /** Time for a node that is no survivor to hear of the new history, and to join it. */
+    private static final Duration JOINING_LIMIT = Duration.ofSeconds(10);
+
+    private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+    @Override
+    public void run() throws InterruptedException, ExecutionException {
+        GroupInfo group = ownVoters();
+        Inquiry inquiry = new Inquiry(group);
+        Survey survey = ClusterAdmin.awaitDecided(inquiry::look, _ -> List.of(group));
+        List<String> survivors = survey.survivors(group);
+        if (survey.leader(group).filter(node -> !inquiry.hasHalted(node)).isPresent()) {
+            throw ErrorCode.BAD_REQUEST.error("the metadata has a leader, so there is no loss to accept");
+        }
+        if (survivors.isEmpty()) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "none of ", group.hosts(), " answers with an intact replica of the metadata");
+        }
+        RandomGenerator random = new SecureRandom();
+        LossPlan plan = new LossPlan(
+                random.nextLong(1, Long.MAX_VALUE),
+                inquiry.lastEra(survey).next(Instant.now(), random),
+                List.copyOf(inquiry.summaries.keySet()),
+                inquiry.newest);
+        LOG.warn("An operator accepts a loss of metadata. It goes on with {} of {}", survivors, group.hosts());
+        replicas.force(group.id(), survivors, Optional.of(plan), node -> survey.sighting(group, node))
+                .get();
+        // Their leader records the loss before it answers anybody, so that needs neither this call nor this node.
+        long version = metadata.syncPatiently().get().version();
+        awaitJoined(plan.present(), version);
+        metadata.spread(version).get();
+    }
+
+    private GroupInfo ownVoters() {
+        List<String> successors =
+                discovery.successors().stream().map(Stranger::name).toList();
+        if (!successors.isEmpty()) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "the metadata has a leader among nodes ",
+                    successors,
+                    ", which went on without this one: see its health. To begin yet another history, stop them first");
+        }
+        return discovery
+                .roster()
+                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error("this node knows of no cluster"))
+                .group();
+    }
+
+    /** Or an {@code accept-data-loss} that follows at once would take them for gone. One that would drop something stays out. */
+    private void awaitJoined(List<String> nodes, long version) throws InterruptedException, ExecutionException {
+        long start = System.nanoTime();
+        Set<String> awaited = new TreeSet<>(nodes);
+        while (!awaited.isEmpty() && System.nanoTime() - start < JOINING_LIMIT.toNanos()) {
+            Thread.sleep(LOOK_EVERY);
+            replicas.ask(awaited).get().forEach((node, report) -> {
+                if (report.stateVersion() >= version) {
+                    awaited.remove(node);
+                }
+            });
+        }
+    }
+
+    /** Asks every node about its replicas and its stored state, and then those too that only the best of these states lists. */
+    private final class Inquiry {
+        private final GroupInfo group;
+        private final Set<String> nodes = storedStates.knownNodes();
+        private Map<String, StoredStates.Summary> summaries = Map.of();
+        private ClusterState newest = ClusterState.EMPTY;
+
+        Inquiry(GroupInfo group) {
+            this.group = group;
+            nodes.addAll(group.hosts());
+        }
+
+        Survey look() throws InterruptedException, ExecutionException {
+            Map<String, ReplicaCalls.NodeReport> reports;
+            do {
+                var answers = Vigil.await(
+                        () -> replicas.ask(nodes).thenCombine(storedStates.ask(nodes), Map::entry),
+                        BootClock::nanoTime);
+                reports = answers.getKey();
+                summaries = answers.getValue();
+                if (!summaries.keySet().equals(reports.keySet())) {
+                    throw ErrorCode.VERSION_CONFLICT.error("a node came or went while it was asked: look again");
+                }
+                newest = storedStates.fetchBest(summaries).get();
+            } while (nodes.addAll(newest.nodes().keySet()));
+            return new Survey(metadata.state(), false, reports);
+        }
+
+        boolean hasHalted(String node) {
+            return summaries.get(node).halted();
+        }
+
+        Era lastEra(Survey survey) {
+            return Era.of(summaries.values().stream()
+                    .mapToLong(summary -> summary.ancestry().version())
+                    .reduce(survey.lastEra(group).start(), Math::max));
+        }
+    }
+}

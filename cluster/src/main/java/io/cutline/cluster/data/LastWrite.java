@@ -1,0 +1,38 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.disk.ReplicaFolder;
+import io.cutline.cluster.raft.ClosedLog;
+import io.cutline.cluster.raft.Machine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** The last write of a replica. Elections and admissions lengthen a log too, so its end says less. */
+public final class LastWrite {
+    private LastWrite() {}
+
+    /** By the files in the replica's folder, committed or not. Changes nothing. */
+    public static Optional<Machine.Position> in(Path folder, UUID group) throws IOException {
+        Optional<Machine.Position> logged = new ClosedLog(ReplicaFolder.logOfShardsIn(folder), group).lastSubmitted();
+        return Stream.concat(logged.stream(), GroupFiles.Checkpoint.readIn(folder).map(LastWrite::of).stream())
+                .filter(position -> position.index() >= 0)
+                .max(Comparator.naturalOrder());
+    }
+
+    private static Machine.Position of(GroupFiles.Checkpoint checkpoint) {
+        return checkpoint
+                .lineage()
+                .filter(lineage -> !lineage.ends().isEmpty())
+                .map(lineage -> new Machine.Position(
+                        lineage.last().term(), lineage.last().index()))
+                .orElse(checkpoint.position());
+    }
+
+    /** Whether a replica with that lineage is sure to have the write, and so all before it. */
+    public static boolean isIn(Lineage lineage, Machine.Position write) {
+        return lineage.ends().stream().anyMatch(end -> end.term() == write.term() && end.index() >= write.index());
+    }
+}

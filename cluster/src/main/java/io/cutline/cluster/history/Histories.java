@@ -1,0 +1,237 @@
+package io.cutline.cluster.history;
+
+import io.cutline.cluster.data.LastWrite;
+import io.cutline.cluster.data.Lineage;
+import io.cutline.cluster.discovery.Discovery;
+import io.cutline.cluster.discovery.Stranger;
+import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.disk.Roster;
+import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.net.NettyTransport;
+import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.Doubt;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.ThreadScheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deals with the nodes of this cluster that are in another history of its metadata, as after {@code accept-metadata-loss}. This node
+ * joins them by itself only if its own history has no leader, and nothing is dropped. Otherwise it says so, and waits for an operator.
+ */
+public final class Histories implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Histories.class);
+    private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+    /** A verdict reads logs, and a node may wait for days. */
+    private static final int REST_PER_WORK = 20;
+
+    private static final Duration LEAST_REST = Duration.ofSeconds(1);
+    private static final Duration LONGEST_REST = Duration.ofSeconds(15);
+
+    record Write(long history, UUID group, Machine.Position position) {}
+
+    /** These two go by address, since calls by name do not pass between histories. This one gives a state that a quorum has just confirmed. */
+    private static final Rpc<Rpc.Empty, ClusterState> CURRENT =
+            Rpc.of("history.current", Rpc.Lane.CONTROL, Rpc.Empty.class, ClusterState.class);
+
+    private static final Rpc<Write, Boolean> HAS = Rpc.of("history.has", Rpc.Lane.CONTROL, Write.class, Boolean.class);
+
+    private final NodeInfo self;
+    private final NettyTransport transport;
+    private final Discovery discovery;
+    private final StoredState stored;
+    private final MetadataClient client;
+    private final DataFolder folder;
+    private final ThreadScheduler thread = new ThreadScheduler("histories");
+    private volatile String objection = "its own history may still have a leader";
+
+    /** @param applied gives what this node's open replica of a group has applied, unless the group has gone on without it */
+    public Histories(
+            NodeInfo self,
+            NettyTransport transport,
+            Discovery discovery,
+            StoredState stored,
+            MetadataClient client,
+            DataFolder folder,
+            Function<UUID, Optional<Lineage>> applied) {
+        this.self = self;
+        this.transport = transport;
+        this.discovery = discovery;
+        this.stored = stored;
+        this.client = client;
+        this.folder = folder;
+        // An override must reach the nodes that are no voters, also when none has had a leader since it started.
+        stored.newest().nodes().values().forEach(node -> transport.learnIfUnknown(node.name(), node.transport()));
+        transport.serve(CURRENT, (_, _) -> client.sync());
+        transport.serve(
+                HAS,
+                (_, write) -> CompletableFuture.completedFuture(
+                        client.state().history().id() == write.history()
+                                && applied.apply(write.group())
+                                        .filter(lineage -> LastWrite.isIn(lineage, write.position()))
+                                        .isPresent()));
+        thread.execute(this::look);
+    }
+
+    private void look() {
+        long start = thread.nanoTime();
+        Optional<Stranger> successor = discovery.successors().stream().findFirst();
+        if (successor.isEmpty() || client.leader().isPresent()) {
+            objection = "its own history may still have a leader";
+            thread.schedule(LOOK_EVERY, this::look);
+            return;
+        }
+        try {
+            joinIfNothingIsDropped(currentStateOf(successor.get()));
+        } catch (IOException | RuntimeException e) {
+            LOG.debug(
+                    "Could not compare histories with node {}", successor.get().name(), e);
+        }
+        long restNanos = (thread.nanoTime() - start) * REST_PER_WORK;
+        thread.schedule(
+                Duration.ofNanos(Math.clamp(restNanos, LEAST_REST.toNanos(), LONGEST_REST.toNanos())), this::look);
+    }
+
+    private void joinIfNothingIsDropped(ClusterState theirs) throws IOException {
+        Crossing crossing = new Crossing(self.name(), stored.newest(), theirs, groupsOnDisk(theirs));
+        // While a lease lasts, a leader may only be between terms, and a replica may take a write after it was judged.
+        BooleanSupplier mayBeServing = () -> !crossing.isExpected()
+                && (crossing.leftBehind().isEmpty() ? client.holdsLease() : client.holdsWriteLease());
+        if (mayBeServing.getAsBoolean()) {
+            return;
+        }
+        Optional<String> found = crossing.objection(group -> haveWritesOf(group, theirs));
+        if (found.isPresent()) {
+            if (!objection.equals(found.get())) {
+                objection = found.get();
+                doubts().forEach(doubt -> LOG.warn("{}", doubt.text()));
+            }
+        } else if (!mayBeServing.getAsBoolean() && stored.cross(crossing.own(), theirs)) {
+            LOG.info("Joined the history that an accepted loss of the metadata began, which drops nothing");
+        }
+    }
+
+    private ClusterState currentStateOf(Stranger stranger) {
+        ClusterState state = transport
+                .callAddress(stranger.address(), CURRENT, Rpc.Empty.INSTANCE, CALL_TIMEOUT)
+                .join();
+        if (!Roster.of(state).sharesHistoryWith(stranger.roster())) {
+            throw ErrorCode.VERSION_CONFLICT.error("node ", stranger.name(), " has changed its history: look again");
+        }
+        return state;
+    }
+
+    private List<UUID> groupsOnDisk(ClusterState any) throws IOException {
+        return folder.groups().stream()
+                .filter(group -> !group.equals(any.metadata().id()))
+                .toList();
+    }
+
+    /** A write that is only logged here may have been committed elsewhere, so it counts. */
+    private boolean haveWritesOf(UUID group, ClusterState theirs) {
+        Optional<Machine.Position> last;
+        try {
+            last = LastWrite.in(folder.replica(group).path(), group);
+        } catch (IOException unreadable) {
+            return false;
+        }
+        return last.isEmpty()
+                || Crossing.find(theirs, group).stream()
+                        .flatMap(listed -> listed.members().stream())
+                        .filter(theirs::isUp)
+                        .anyMatch(node -> transport
+                                .callAddress(
+                                        theirs.nodes().get(node).transport(),
+                                        HAS,
+                                        new Write(theirs.history().id(), group, last.get()),
+                                        CALL_TIMEOUT)
+                                .exceptionally(_ -> false)
+                                .join());
+    }
+
+    /**
+     * For an operator: joins the other history in reach, whatever that drops. The replicas that cannot go on there are moved to
+     * {@code forgotten/}. Gives false if the node must start again to finish that.
+     */
+    public CompletableFuture<Boolean> rejoin() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return abandonFor(currentStateOf(onlyOtherHistory()));
+                    } catch (IOException e) {
+                        throw ErrorCode.UNAVAILABLE.error("cannot record the change of history: ", e.getMessage());
+                    }
+                },
+                thread);
+    }
+
+    private Stranger onlyOtherHistory() {
+        List<Stranger> led =
+                discovery.strangers().stream().filter(Stranger::led).toList();
+        if (led.isEmpty()) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "node ", self.name(), " knows of no other history of the metadata that has a leader");
+        }
+        if (!led.stream()
+                .allMatch(
+                        other -> other.roster().sharesHistoryWith(led.getFirst().roster()))) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "nodes ", names(led), " are in several histories. Stop those that this node should not join");
+        }
+        return led.getFirst();
+    }
+
+    private boolean abandonFor(ClusterState theirs) throws IOException {
+        LOG.warn("An operator makes this node leave its history of the metadata");
+        List<UUID> onDisk = groupsOnDisk(theirs);
+        // A log that was forced in another line of descent has terms of its own, which would outrank their leader's.
+        boolean descends = Roster.of(theirs).descendsFrom(discovery.history());
+        return stored.abandon(
+                theirs,
+                own -> Stream.concat(
+                                new Crossing(self.name(), own, theirs, onDisk).leftBehind().stream(),
+                                Stream.of(theirs.metadata().id()).filter(_ -> !descends))
+                        .toList());
+    }
+
+    public List<Doubt> doubts() {
+        List<Stranger> successors = discovery.successors();
+        if (!successors.isEmpty()) {
+            return List.of(Doubt.fatal(
+                    ("an operator gave up node %s, and nodes %s go on in another history of the metadata. It does not join "
+                                    + "them by itself, since %s. To drop what they lack, run: cutline admin rejoin --http %s")
+                            .formatted(self.name(), names(successors), objection, self.http())));
+        }
+        return discovery.strangers().stream()
+                .map(other -> new Doubt(
+                        ("node %s is in another history of the metadata, and may hold what this one lacks: see its own health. "
+                                        + "To drop that, run: cutline admin rejoin --http %s")
+                                .formatted(other.name(), other.http()),
+                        false,
+                        Optional.of(other.name())))
+                .toList();
+    }
+
+    private static List<String> names(List<Stranger> strangers) {
+        return strangers.stream().map(Stranger::name).toList();
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+    }
+}

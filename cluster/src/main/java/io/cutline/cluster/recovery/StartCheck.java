@@ -1,0 +1,116 @@
+package io.cutline.cluster.recovery;
+
+import io.cutline.cluster.data.LastWrite;
+import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.disk.ReplicaFolder;
+import io.cutline.cluster.disk.ReplicaFolder.Mark;
+import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.LastServed;
+import io.cutline.cluster.state.NodeInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a replica of an index closed while it is in doubt, and keeps the metadata's {@link LastServed} notes for this node. */
+public final class StartCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(StartCheck.class);
+
+    /** The metadata may be stopping too. Without the note, the node still starts at the same address. */
+    private static final Duration NOTE_LIMIT = Duration.ofMillis(1500);
+
+    private final NodeInfo self;
+    private final MetadataClient metadata;
+    private final DataFolder folder;
+    private final Supplier<ClusterState> onDisk;
+
+    /** @param onDisk gives the state that this node has stored */
+    public StartCheck(NodeInfo self, MetadataClient metadata, DataFolder folder, Supplier<ClusterState> onDisk) {
+        this.self = self;
+        this.metadata = metadata;
+        this.folder = folder;
+        this.onDisk = onDisk;
+    }
+
+    /** Why the replica must not be opened or made now. */
+    Optional<String> objectionTo(GroupInfo group) throws IOException {
+        ReplicaFolder replica = folder.replica(group.id());
+        if (group.shardCount() > 0
+                && !replica.exists()
+                && onDisk.get()
+                        .dataGroups()
+                        .noneMatch(listed -> listed.id().equals(group.id()) && listed.isOn(self.name()))) {
+            return Optional.of("its node has yet to store the metadata that lists it");
+        }
+        Optional<LastServed> note = noteOn(group).filter(_ -> replica.has(Mark.WHOLE));
+        if (note.isEmpty()
+                || note.get().vouchesFor(self.transport(), Optional.empty())
+                || (note.get().stop().isPresent()
+                        && note.get().vouchesFor(self.transport(), Optional.of(lastWriteOf(group.id()))))) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                ("it may be the only replica, and last served at %s, so this disk may be a copy that lacks later "
+                                + "writes. Start the original there. To go on with this disk, run: cutline admin accept-data-loss %s")
+                        .formatted(
+                                note.get().address(),
+                                metadata.state()
+                                        .indexOf(group.id())
+                                        .map(IndexInfo::name)
+                                        .orElse("")));
+    }
+
+    /**
+     * Withdraws the note on a replica that is beyond doubt, if it has one. That comes before it serves: a copy of the disk from the
+     * time of a clean stop would otherwise pass for current later on.
+     */
+    CompletableFuture<Void> resume(GroupInfo group) {
+        return noteOn(group)
+                .map(note -> metadata.submit(new Command.Resume(note, self.transport()))
+                        .thenRun(() -> {}))
+                .orElseGet(() -> CompletableFuture.completedFuture(null));
+    }
+
+    private Optional<LastServed> noteOn(GroupInfo group) {
+        return LastServed.in(metadata.state(), group.id(), self.name());
+    }
+
+    /** Lets the only replicas among these open at any address. They have been serving, and are closed for good. */
+    public void noteStop(Set<UUID> closed) {
+        try {
+            List<LastServed> notes = new ArrayList<>();
+            for (LastServed note : LastServed.missingFor(self, metadata.state())) {
+                if (closed.contains(note.group())) {
+                    notes.add(note.stoppedAt(lastWriteOf(note.group())));
+                }
+            }
+            if (!notes.isEmpty()) {
+                metadata.submit(new Command.NoteStops(notes))
+                        .orTimeout(NOTE_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+            }
+        } catch (IOException | CompletionException e) {
+            LOG.info("The metadata has no note of this stop, so only replicas will open only at this address");
+        }
+    }
+
+    private LastServed.Stop lastWriteOf(UUID group) throws IOException {
+        Machine.Position last =
+                LastWrite.in(folder.replica(group).path(), group).orElse(Machine.Position.NONE);
+        return new LastServed.Stop(last.term(), last.index());
+    }
+}
