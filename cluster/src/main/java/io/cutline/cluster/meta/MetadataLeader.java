@@ -131,7 +131,7 @@ final class MetadataLeader {
     }
 
     private MetadataCalls.Answer answerTo(MetadataCalls.Poll poll, long askedNanos) {
-        ClusterState state = replica.state();
+        ClusterState state = stateToGive();
         // A replica that leads alone from an old disk is its own quorum, but it is behind its callers.
         Grants.Grant grant = state.version() < poll.held().version()
                 ? Grants.Grant.NONE
@@ -140,6 +140,13 @@ final class MetadataLeader {
                 stateHistory.stateUpdateFor(poll.held(), state),
                 grant.queries().toMillis(),
                 grant.writes().toMillis());
+    }
+
+    /** The metadata may have halted while a call was held. A node that stored that state would be a witness against the true history. */
+    private ClusterState stateToGive() {
+        return Optional.of(replica.state())
+                .filter(state -> state.history().witnesses().isEmpty())
+                .orElseThrow(MetadataLeader::deposed);
     }
 
     private boolean answer(Held poll, long now) {
@@ -156,7 +163,7 @@ final class MetadataLeader {
                             if (!confirmed) {
                                 throw deposed();
                             }
-                            return stateHistory.stateUpdateFor(held, replica.state());
+                            return stateHistory.stateUpdateFor(held, stateToGive());
                         },
                         scheduler);
     }
