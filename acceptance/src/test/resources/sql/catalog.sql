@@ -58,7 +58,7 @@ SELECT row_to_json(t)::text FROM (SELECT 1.50 AS "a""b", E'\t\001é\\' AS s, 'Na
 SELECT json_build_object('a', 1, 'b', json_build_object(), 'c', NULL, 'd', 'x')::text, to_json(1::oid)::text, to_json(NULL::int)::text, to_json(ARRAY[timestamp '2024-01-01'])::text
 unsupported SELECT row_to_json(s) FROM makers LEFT JOIN sales s ON false
 SELECT row_number() OVER (ORDER BY relkind) FROM pg_class WHERE relname IN ('makers', 'sales')
-SELECT proname::text FROM pg_catalog.pg_proc WHERE pronamespace = 'public'::regnamespace
+SELECT proname::text FROM pg_catalog.pg_proc WHERE proname = 'absent'
 -- An object stays one through a choice, and has no arithmetic.
 SELECT (CASE WHEN true THEN 20::regtype END)::text, coalesce(NULL, 23::regtype, 20::regtype) || '', nullif(20::regtype, 23::regtype)::text, concat(greatest(20::regtype, 23::regtype))
 SELECT t::text FROM (VALUES (20::regtype), (23::regtype)) AS v (t)
@@ -122,6 +122,8 @@ unsupported SELECT 3802::regtype::text
 -- An object stays one in an array and through a window.
 SELECT t::text, (lag(t) OVER (ORDER BY t))::text, (ARRAY[t])[1]::text, to_json(t)::text FROM unnest('{int8,bool}'::regtype[]) AS t
 SELECT (array_agg(t))[1]::text, (mode() WITHIN GROUP (ORDER BY t))::text, min(row_to_json(v)::text) FROM (VALUES (20::regtype)) AS v (t)
+SELECT coalesce(proallargtypes::regtype[], proargtypes::regtype[])::text[] FROM pg_proc WHERE proname = 'absent'
+SELECT (a::regtype[])[2]::text FROM (VALUES (ARRAY[16, 20]::oid[])) AS v (a)
 unsupported SELECT array_to_string(ARRAY(SELECT 20::regtype), ',')
 -- The catalog's functions do not guess.
 SELECT format_type(1042, -1), format_type(0, NULL), format_type(2205, NULL), format_type(999999, NULL), pg_table_is_visible(0), pg_type_is_visible(0)

@@ -142,9 +142,17 @@ final class PredicatePushdown {
     }
 
     private Input input(Node node) {
-        boolean isDomain =
-                node instanceof Node.Aggregate distinct && distinct.calls().isEmpty();
-        return new Input(Terms.variables(node.columns()), isDomain, conditions -> plan(node, conditions));
+        return new Input(Terms.variables(node.columns()), isDomain(node), conditions -> plan(node, conditions));
+    }
+
+    /** Distinct values, by themselves or each with a subquery's totals for it. */
+    private static boolean isDomain(Node node) {
+        Node values = node instanceof Node.Project project
+                        && project.input() instanceof Node.Join join
+                        && join.kind() == Kind.LEFT
+                ? join.left()
+                : node;
+        return values instanceof Node.Aggregate distinct && distinct.calls().isEmpty();
     }
 
     private static Planned leaf(Node node, Plan plan, List<Expr> conditions) {

@@ -82,9 +82,14 @@ final class ArrayBinder {
                             item -> terms.cast(new Term.Cast(item, element, cast.modifiers(), cast.at()))),
                     type);
         } else if (objects) {
+            Expr oids = terms.expr(operand);
             // Each name in it would be a subquery.
-            return terms.unsupported(new Term.Unsupported(
-                    "a cast of a column to " + element + "[] is not supported", List.of(operand), cast.at()));
+            String message = "a cast of names to " + element + "[] is not supported, unless they are spelled out";
+            return typing.coerce(
+                    oids.type().scalar().isInteger() || oids.equals(Typing.nullLiteral())
+                            ? oids
+                            : terms.unsupported(new Term.Unsupported(message, List.of(), cast.at())),
+                    type);
         }
         return typing.cast(
                 type == Type.TEXT_ARRAY ? terms.named(operand) : terms.converted(operand),
