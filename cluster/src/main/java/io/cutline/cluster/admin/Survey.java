@@ -64,7 +64,10 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
         }
         return group.hosts().stream()
                 .filter(node -> reports.containsKey(node) || (current && state.isUp(node)))
-                .filter(node -> report(group, node).filter(Survey::isDecided).isEmpty() && !mayBeACopy(group, node))
+                .filter(node -> report(group, node)
+                                .filter(report -> isDecided(report) && !isAboutToJoin(node, report))
+                                .isEmpty()
+                        && !mayBeACopy(group, node))
                 .toList();
     }
 
@@ -94,6 +97,17 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
         return report.running()
                 .map(running -> running.status().role() != RaftReplica.Role.FAILED)
                 .orElse(!report.intact() && !report.trouble().isEmpty());
+    }
+
+    /** An only voter leads in a moment, and a newcomer that has just been made a voter is intact in a moment. */
+    private static boolean isAboutToJoin(String node, ReplicaReport report) {
+        return report.trouble().isEmpty()
+                && report.running()
+                        .map(ReplicaReport.Running::status)
+                        .filter(status -> status.role() == RaftReplica.Role.FOLLOWER)
+                        .map(RaftReplica.Status::members)
+                        .filter(voters -> voters.contains(node) && (voters.size() == 1 || !report.intact()))
+                        .isPresent();
     }
 
     private List<String> intact(GroupInfo group, List<String> nodes) {

@@ -2,6 +2,7 @@ package io.cutline.cluster.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.cluster.state.ClusterState;
@@ -25,6 +26,22 @@ class SurveyTest {
     private static Map<String, ReplicaCalls.NodeReport> closed(boolean intact, String trouble) {
         ReplicaReport report = new ReplicaReport(intact, Optional.empty(), false, trouble);
         return Map.of("n0", new ReplicaCalls.NodeReport(1, Map.of(GROUP.id(), report)));
+    }
+
+    private static Map<String, ReplicaCalls.NodeReport> following(boolean intact, String... voters) {
+        var status = new RaftReplica.Status(RaftReplica.Role.FOLLOWER, 1, Optional.empty(), List.of(voters), 0, 0);
+        var running =
+                new ReplicaReport.Running(status, false, 0, new long[1], false, Optional.of(0L), Optional.empty());
+        ReplicaReport report = new ReplicaReport(intact, Optional.of(running), false, "");
+        return Map.of("n0", new ReplicaCalls.NodeReport(1, Map.of(GROUP.id(), report)));
+    }
+
+    /** Either would go on with a move, to a voter that the override then deletes. */
+    @Test
+    void anOnlyVoterBetweenTwoTermsAndANewVoterAreWaitedFor() {
+        assertThat(undecided(true, following(true, "n0"))).containsExactly("n0");
+        assertThat(undecided(true, following(false, "n0", "n1"))).containsExactly("n0");
+        assertThat(undecided(true, following(true, "n0", "n1"))).isEmpty();
     }
 
     @Test
