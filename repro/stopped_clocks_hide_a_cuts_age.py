@@ -10,7 +10,7 @@ with c:
     while c.sql(0, "SELECT count(*) FROM t")[0] != 200: time.sleep(.2)
     for n in 0, 1: c.signal(n, "STOP")
     time.sleep(PAUSE)
-    with open(slept, "r+b") as f: f.write(struct.pack("q", (PAUSE - 1) * 10 ** 9))
+    hypervisor.hide(PAUSE - 1)
     c.signal(0, "CONT"); status, reply = c.sql(0, "SELECT age_ms FROM cutline.cuts"); say(brief((status, reply)))
 if status == 200 and reply["rows"] and reply["rows"][0][0] is not None and reply["rows"][0][0] < PAUSE * 1000: print(f"BUG: after a pause of {PAUSE} s the cut is said to be {reply['rows'][0][0]} ms old"); sys.exit(1)
 print("ok")

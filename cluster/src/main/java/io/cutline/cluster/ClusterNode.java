@@ -13,6 +13,7 @@ import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.health.Detours;
 import io.cutline.cluster.health.PairDetours;
 import io.cutline.cluster.health.PeerHealth;
+import io.cutline.cluster.health.SecondClock;
 import io.cutline.cluster.history.Histories;
 import io.cutline.cluster.history.StoredState;
 import io.cutline.cluster.history.StoredStates;
@@ -112,10 +113,14 @@ public final class ClusterNode implements AutoCloseable {
         Scheduler scheduler = own(new ThreadScheduler("metadata", BootClock::nanoTime));
         discovery = own(new Discovery(self, config.seeds(), config.seedsKeptUp(), transport, folder));
         StoredState stored = own(new StoredState(folder, discovery));
+        SecondClock secondClock = new SecondClock(
+                health, scheduler, InstantSource.system(), () -> catalog().state());
+        transport.tellOfClocks(secondClock::hear);
         catalog = new MetadataClient(
                 self,
                 detours.withoutPings(),
                 scheduler,
+                secondClock,
                 () -> discovery.roster().map(Roster::group),
                 health.disk()::unwritableFor,
                 health.disk()::isSlow,

@@ -73,7 +73,7 @@ final class CutBoard implements Cuts {
                 .filter(found -> found.cut().metadataVersion() >= wanted.leastVersion())
                 .filter(found -> !wanted.latest() || found.beforeNanos() > waiter.sinceNanos())
                 .filter(found -> found.beforeNanos() > waiter.sinceNanos()
-                        || found.ageAt(scheduler.nanoTime()).compareTo(wanted.maxStaleness()) <= 0)
+                        || ageOf(found, scheduler.nanoTime()).compareTo(wanted.maxStaleness()) <= 0)
                 .filter(_ -> !expectsFresher(waiter));
     }
 
@@ -101,8 +101,12 @@ final class CutBoard implements Cuts {
     private boolean expectsFresher(Waiter waiter) {
         long now = scheduler.nanoTime();
         return now - waiter.sinceNanos() < MAX_WAIT_FOR_FRESHER.toNanos()
-                && cuts.lastEntry().getValue().ageAt(now).compareTo(OUT_OF_TOUCH_AFTER) > 0
+                && ageOf(cuts.lastEntry().getValue(), now).compareTo(OUT_OF_TOUCH_AFTER) > 0
                 && !hasLostGroup(waiter.wanted(), OUT_OF_TOUCH_AFTER.dividedBy(2));
+    }
+
+    Duration ageOf(DatedCut dated, long nowNanos) {
+        return dated.ageAt(nowNanos).plusNanos(catalog.otherClocks().lostNanosSince(dated.beforeNanos()));
     }
 
     synchronized Optional<DatedCut> newestCovering(List<IndexInfo> indices) {
@@ -205,7 +209,7 @@ final class CutBoard implements Cuts {
     private CutlineException refusal(Wanted wanted, long now) {
         String problem = newestCovering(wanted.indices())
                 .map(newest -> "the newest cut, %d, is %d ms old, and %s"
-                        .formatted(newest.cut().id(), newest.ageAt(now).toMillis(), shortfall(newest, wanted)))
+                        .formatted(newest.cut().id(), ageOf(newest, now).toMillis(), shortfall(newest, wanted)))
                 .orElse("no cut covers the query's indices");
         return ErrorCode.CUT_UNAVAILABLE.error(
                 problem, silence(wanted.indices(), now).map(why -> "; " + why).orElse(""));
@@ -218,7 +222,7 @@ final class CutBoard implements Cuts {
         return new Standing(
                 newestCovering(only)
                         .map(newest ->
-                                new Age(newest.cut().id(), newest.ageAt(now).toMillis())),
+                                new Age(newest.cut().id(), ageOf(newest, now).toMillis())),
                 withLostWrites(only).map(lost -> lossIn(lost).getMessage()).or(() -> silence(only, now)));
     }
 
@@ -260,7 +264,7 @@ final class CutBoard implements Cuts {
     /** With no word from an assembler, this node knows of no leader for any shard. */
     private boolean isAtFault(GroupInfo group, long now) {
         boolean noAssembler = silentGroupMillis.isEmpty()
-                && (cuts.isEmpty() || cuts.lastEntry().getValue().ageAt(now).compareTo(LOST_AFTER) > 0);
+                && (cuts.isEmpty() || ageOf(cuts.lastEntry().getValue(), now).compareTo(LOST_AFTER) > 0);
         return noAssembler || silentGroupMillis.containsKey(group.id());
     }
 
@@ -297,7 +301,7 @@ final class CutBoard implements Cuts {
 
         @Override
         public long ageMillis() {
-            return dated.ageAt(scheduler.nanoTime()).toMillis() + 1;
+            return ageOf(dated, scheduler.nanoTime()).toMillis() + 1;
         }
 
         @Override

@@ -10,6 +10,7 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.MetadataBlob;
+import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -185,6 +186,19 @@ public final class CutService implements Cuts {
     }
 
     @Override
+    public OtherClocks.Check checkClock() {
+        return catalog.otherClocks().check();
+    }
+
+    @Override
+    public Standing unvouchedStandingOf(IndexInfo index) {
+        Standing known = standingOf(index);
+        return new Standing(
+                known.newest().filter(_ -> !catalog.holdsLease()),
+                Optional.of(known.trouble().map(trouble -> trouble + "; ").orElse("") + OtherClocks.UNVOUCHED));
+    }
+
+    @Override
     public Standing standingOf(IndexInfo index) {
         return board.standingOf(index);
     }
@@ -218,7 +232,8 @@ public final class CutService implements Cuts {
     public double ageMillis() {
         return board.onOffer().stream()
                 .findFirst()
-                .map(oldest -> (double) oldest.ageAt(scheduler.nanoTime()).toMillis())
+                .map(oldest ->
+                        (double) board.ageOf(oldest, scheduler.nanoTime()).toMillis())
                 .orElse(Double.NaN);
     }
 

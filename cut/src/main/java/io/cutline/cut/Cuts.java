@@ -1,6 +1,7 @@
 package io.cutline.cut;
 
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.OtherClocks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,8 +35,18 @@ public interface Cuts {
 
     record Age(long cutId, long millis) {}
 
+    /** Begun before a cut is taken or an age read, which stand only if it comes out true. */
+    default OtherClocks.Check checkClock() {
+        return OtherClocks.Check.NONE;
+    }
+
     /** Never waits. */
     Standing standingOf(IndexInfo index);
+
+    /** For when {@link #checkClock} has failed. It has no age, until the node's own clock shows that it is out of touch. That one is the least. */
+    default Standing unvouchedStandingOf(IndexInfo index) {
+        return Standing.UNKNOWN;
+    }
 
     /**
      * The newest cut that will do, at once if there is one. Otherwise it waits, and fails with CUT_UNAVAILABLE and the shards

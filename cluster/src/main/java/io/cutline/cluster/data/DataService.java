@@ -8,6 +8,7 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.MemoryPool;
@@ -38,6 +39,7 @@ import org.apache.lucene.index.CorruptIndexException;
 public final class DataService implements LocalShards, Timelines, AutoCloseable {
     private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(30);
     private static final Duration GAUGE_DISK_EVERY = Duration.ofSeconds(1);
+    private static final Duration WAIT_FOR_A_SECOND_CLOCK = Duration.ofSeconds(1);
     private static final int MAX_QUEUED_READS = 10_000;
 
     private final String self;
@@ -271,14 +273,23 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         if (fence.isPresent()) {
             return CompletableFuture.completedFuture(new GroupCalls.Reply.Fenced(fence.get()));
         }
+        // A quorum's replies have their clocks in them. An only voter has none, and must serve even if it reaches
+        // nobody.
+        OtherClocks clocks = catalog.otherClocks();
+        OtherClocks.Check clock = replica.raft().status().members().size() > 1 || clocks.areOutOfReach()
+                ? OtherClocks.Check.NONE
+                : clocks.check();
         return replica.answer(
                 request,
-                reply -> catalog.writeLeased().thenApply(state -> {
-                    fence(replica, request.group(), state).ifPresent(reason -> {
-                        throw ErrorCode.UNAVAILABLE.error(reason);
-                    });
-                    return reply;
-                }));
+                reply -> clock.outcome(WAIT_FOR_A_SECOND_CLOCK)
+                        .exceptionally(_ -> false)
+                        .thenCompose(_ -> catalog.writeLeased())
+                        .thenApply(state -> {
+                            fence(replica, request.group(), state).ifPresent(reason -> {
+                                throw ErrorCode.UNAVAILABLE.error(reason);
+                            });
+                            return reply;
+                        }));
     }
 
     /** Why this state lets the replica serve nothing. One that is given up closes only a moment after the news. */

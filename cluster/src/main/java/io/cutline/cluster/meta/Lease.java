@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
@@ -10,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A node's lease on its view of the metadata. While it lasts, no act that waits for it is acknowledged unless the node has heard of it.
- * It is timed by the node's monotonic clock from when it was asked for, so a pause or a slow reply only shortens it.
+ * It is timed by the node's monotonic clock from when it was asked for, so a pause or a slow reply only shortens it. So does any time that
+ * other clocks show that one to have missed.
  * Thread-safe.
  */
 @SuppressWarnings("UndefinedEquals") // Waiters are told apart by their identity.
@@ -21,16 +23,20 @@ final class Lease {
     private static final Duration RENEWAL_PATIENCE = Duration.ofSeconds(4);
     private static final CompletableFuture<Void> HELD = CompletableFuture.completedFuture(null);
 
+    private record Grant(long askedNanos, long lengthNanos) {}
+
     private final Scheduler scheduler;
     private final String refusal;
-    private volatile long untilNanos;
+    private final OtherClocks otherClocks;
+    private volatile Grant grant;
     private final Set<CompletableFuture<Void>> waiters = new LinkedHashSet<>();
 
     /** @param refusal what a client is told when it has lapsed */
-    Lease(Scheduler scheduler, String refusal) {
+    Lease(Scheduler scheduler, OtherClocks otherClocks, String refusal) {
+        this.otherClocks = otherClocks;
         this.refusal = refusal;
         this.scheduler = scheduler;
-        untilNanos = scheduler.nanoTime();
+        grant = new Grant(scheduler.nanoTime(), 0);
     }
 
     /** When a lease of this length has ended, by another node's clock. The holder's may run a twentieth slower. */
@@ -42,9 +48,9 @@ final class Lease {
     void extend(long askedNanos, Duration granted) {
         List<CompletableFuture<Void>> served;
         synchronized (this) {
-            long until = askedNanos + granted.toNanos();
-            if (until - untilNanos > 0) {
-                untilNanos = until;
+            Grant next = new Grant(askedNanos, granted.toNanos());
+            if (nanosLeftOf(next) > nanosLeftOf(grant)) {
+                grant = next;
             }
             served = isHeld() ? List.copyOf(waiters) : List.of();
         }
@@ -53,11 +59,16 @@ final class Lease {
 
     /** Whether so much of it has gone that the usual renewals must have stopped. */
     boolean isRunningOut() {
-        return untilNanos - scheduler.nanoTime() < LENGTH.toNanos() * 6 / 10;
+        return nanosLeftOf(grant) < LENGTH.toNanos() * 6 / 10;
     }
 
     boolean isHeld() {
-        return untilNanos - scheduler.nanoTime() > 0;
+        return nanosLeftOf(grant) > 0;
+    }
+
+    private long nanosLeftOf(Grant given) {
+        long passed = scheduler.nanoTime() - given.askedNanos() + otherClocks.lostNanosSince(given.askedNanos());
+        return given.lengthNanos() - passed;
     }
 
     /** Completes as soon as the lease is held. It fails with UNAVAILABLE if no renewal comes in a few seconds. */

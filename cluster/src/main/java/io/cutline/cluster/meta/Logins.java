@@ -76,6 +76,7 @@ public final class Logins {
         this.spreadToWriters = spreadToWriters;
         word = new Lease(
                 scheduler,
+                catalog.otherClocks(),
                 "this node reaches neither the metadata nor a majority of any group, so it cannot tell who may log in");
         transport.serve(ASK, (_, version) -> {
             Known known = known();

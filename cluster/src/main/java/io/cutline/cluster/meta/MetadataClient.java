@@ -5,6 +5,7 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -56,6 +57,7 @@ public final class MetadataClient implements Catalog {
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
     private final StateKeeper keeper;
+    private final OtherClocks otherClocks;
     private final Lease lease;
     private final Lease writeLease;
     private volatile VersionedState versionedState = new VersionedState(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
@@ -82,7 +84,7 @@ public final class MetadataClient implements Catalog {
 
     /** For a node whose disk never fails. */
     MetadataClient(NodeInfo self, Transport transport, Scheduler scheduler, Supplier<Optional<GroupInfo>> voters) {
-        this(self, transport, scheduler, voters, () -> Duration.ZERO, () -> false, StateKeeper.NONE);
+        this(self, transport, scheduler, OtherClocks.NONE, voters, () -> Duration.ZERO, () -> false, StateKeeper.NONE);
     }
 
     /**
@@ -94,6 +96,7 @@ public final class MetadataClient implements Catalog {
             NodeInfo self,
             Transport transport,
             Scheduler scheduler,
+            OtherClocks otherClocks,
             Supplier<Optional<GroupInfo>> voters,
             Supplier<Duration> unwritableFor,
             BooleanSupplier hasSlowDisk,
@@ -104,12 +107,14 @@ public final class MetadataClient implements Catalog {
         this.self = self;
         this.transport = transport;
         this.scheduler = scheduler;
+        this.otherClocks = otherClocks;
         this.voters = voters;
         lease = new Lease(
                 scheduler,
+                otherClocks,
                 "this node has not heard from the metadata's leader for over %d s, so it cannot tell which indices still exist"
                         .formatted(Lease.LENGTH.toSeconds()));
-        writeLease = new Lease(scheduler, Catalog.describeLapse(self.name()));
+        writeLease = new Lease(scheduler, otherClocks, Catalog.describeLapse(self.name()));
     }
 
     /**
@@ -167,6 +172,11 @@ public final class MetadataClient implements Catalog {
     @Override
     public boolean holdsWriteLease() {
         return writeLease.isHeld();
+    }
+
+    @Override
+    public OtherClocks otherClocks() {
+        return otherClocks;
     }
 
     @Override

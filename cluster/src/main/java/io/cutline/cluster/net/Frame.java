@@ -62,8 +62,9 @@ sealed interface Frame {
         };
     }
 
+    /** @param clock names the clock that its replies are stamped by */
     @Tag(2)
-    record Welcome() implements Frame {}
+    record Welcome(@Added(tag = 10) long clock) implements Frame {}
 
     /** It names the cluster and the history of its metadata each time, because a node may join one after it has connected. */
     @Tag(3)
@@ -77,7 +78,7 @@ sealed interface Frame {
     record Cancel(long id) implements Frame {}
 
     @Tag(5)
-    record Reply(long id) implements Frame {}
+    record Reply(long id, @Added(tag = 10) long nanos) implements Frame {}
 
     @Tag(6)
     record Failure(long id, ErrorCode code, String message) implements Frame {}

@@ -1,6 +1,7 @@
 package io.cutline.cluster.net;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.WireIn;
 import io.netty.buffer.ByteBuf;
@@ -25,6 +26,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long REASSURE_EVERY_NANOS = Duration.ofMillis(500).toNanos();
 
     private final String self;
+    private final long clock;
     private final Services services;
     private final Map<Rpc.Lane, EventLoopGroup> threads;
     private final Map<Long, CompletableFuture<?>> running = new ConcurrentHashMap<>();
@@ -34,8 +36,9 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     /** When a whole message last came, or the caller was last reassured. */
     private long quietSinceNanos;
 
-    Inbound(String self, Services services, Map<Rpc.Lane, EventLoopGroup> threads) {
+    Inbound(String self, long clock, Services services, Map<Rpc.Lane, EventLoopGroup> threads) {
         this.self = self;
+        this.clock = clock;
         this.services = services;
         this.threads = threads;
     }
@@ -89,7 +92,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                                 // A caller that grew tired of waiting has closed the channel, and emptied its pipeline.
                                 if (channel.isActive()) {
                                     channel.pipeline().replace(SPLITTER, SPLITTER, Frame.splitter(Frame.MAX_BYTES));
-                                    channelWriter.send(new Frame.Welcome().encode());
+                                    channelWriter.send(new Frame.Welcome(clock).encode());
                                 }
                             }));
         }
@@ -118,8 +121,8 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         CompletableFuture<R> answer =
                 service.start(peer, () -> service.rpc().request().read(body));
         running.put(id, answer);
-        answer.thenApply(value ->
-                        new Frame.Reply(id).encode(out -> service.rpc().reply().write(out, value)))
+        answer.thenApply(value -> new Frame.Reply(id, BootClock.nanoTime())
+                        .encode(out -> service.rpc().reply().write(out, value)))
                 .exceptionally(failure -> {
                     CutlineException coded = service.forCaller(failure);
                     return new Frame.Failure(id, coded.code(), String.valueOf(coded.getMessage())).encode();

@@ -22,6 +22,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -61,6 +62,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("net-door", true), NioIoHandler.newFactory());
 
     private final Channel listener;
+    private final long clock = new SecureRandom().nextLong();
+    private volatile Consumer<ClockReading> clocks = _ -> {};
 
     /** In clear, and for any caller. */
     public NettyTransport(String self, InetSocketAddress bind) throws IOException {
@@ -95,7 +98,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         tls.ifPresent(peers -> peers.answerOn(channel));
-                        new Inbound(self, services, threads).attachTo(channel, strangers.add(channel));
+                        new Inbound(self, clock, services, threads).attachTo(channel, strangers.add(channel));
                     }
                 })
                 .bind(bind)
@@ -121,6 +124,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** As {@link #learn}, for hearsay, which must not replace what is known. */
     public void learnIfUnknown(String node, String address) {
         addresses.putIfAbsent(node, address);
+    }
+
+    /** From now on, the listener is told of each peer's reply, on a network thread and before the caller is. */
+    public void tellOfClocks(Consumer<ClockReading> listener) {
+        clocks = listener;
     }
 
     /** From now on, nodes that have joined any other cluster are refused, and refuse this one. */
@@ -186,7 +194,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 .encode(out -> rpc.request().write(out, request));
         connections
                 .compute(route, (_, open) -> open == null || open.isClosed() ? connect(route) : open)
-                .send(new OpenCalls.Call<>(id, rpc.reply(), reply, timeout), frame);
+                .send(new OpenCalls.Call<>(id, rpc, reply, timeout), frame);
     }
 
     private Outbound connect(Route route) {
@@ -194,7 +202,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
         int port = Integer.parseInt(route.address().substring(colon + 1));
         Frame.Hello hello = new Frame.Hello(Frame.WIRE_VERSION, self, route.node(), route.lane());
         Outbound connection = new Outbound(
-                route.node().orElse(route.address()), threads.get(route.lane()).next(), hello);
+                route.node().orElse(route.address()),
+                threads.get(route.lane()).next(),
+                hello,
+                reading -> clocks.accept(reading));
         connection.connect(
                 hosts.lookUp(route.address().substring(0, colon)).thenApply(host -> new InetSocketAddress(host, port)),
                 tls);

@@ -1,7 +1,8 @@
 package io.cutline.cluster.net;
 
+import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.NoReply;
-import io.cutline.core.wire.Codec;
+import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.WireIn;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
@@ -17,13 +18,19 @@ import java.util.concurrent.TimeUnit;
  * wakes the connection's thread. Thread-safe.
  */
 final class OpenCalls {
-    record Call<R>(long id, Codec<R> codec, CompletableFuture<R> reply, Duration timeout, long deadlineNanos) {
-        Call(long id, Codec<R> codec, CompletableFuture<R> reply, Duration timeout) {
-            this(id, codec, reply, timeout, System.nanoTime() + timeout.toNanos());
+    record Call<R>(
+            long id,
+            Rpc<?, R> rpc,
+            CompletableFuture<R> reply,
+            Duration timeout,
+            long deadlineNanos,
+            long sentBootNanos) {
+        Call(long id, Rpc<?, R> rpc, CompletableFuture<R> reply, Duration timeout) {
+            this(id, rpc, reply, timeout, System.nanoTime() + timeout.toNanos(), BootClock.nanoTime());
         }
 
         void complete(WireIn body) {
-            reply.complete(codec.read(body));
+            reply.complete(rpc.reply().read(body));
         }
     }
 

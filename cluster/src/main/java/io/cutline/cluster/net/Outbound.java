@@ -43,6 +43,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     private final EventLoop thread;
     private final Frame.Hello hello;
     private final OpenCalls calls;
+    private final Consumer<ClockReading> clocks;
     private volatile String closedBecause;
     private volatile boolean awaitingWord = true;
     /** Null until the peer has welcomed us. */
@@ -53,8 +54,10 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     private Channel channel;
     private Future<?> checks;
     private int silentChecks;
+    private long peerClock;
 
-    Outbound(String peer, EventLoop thread, Frame.Hello hello) {
+    Outbound(String peer, EventLoop thread, Frame.Hello hello, Consumer<ClockReading> clocks) {
+        this.clocks = clocks;
         this.thread = thread;
         this.hello = hello;
         calls = new OpenCalls(peer, thread);
@@ -146,12 +149,19 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         awaitingWord = false;
         WireIn in = new WireIn(ByteBufUtil.getBytes(bytes));
         switch (Frame.read(in)) {
-            case Frame.Welcome _ -> {
+            case Frame.Welcome(long clock) -> {
+                peerClock = clock;
                 channelWriter = new ChannelWriter(channel);
                 early.forEach(this::write);
                 early.clear();
             }
-            case Frame.Reply(long id) -> finish(id, call -> call.complete(in));
+            case Frame.Reply(long id, long nanos) ->
+                finish(id, call -> {
+                    hello.to()
+                            .ifPresent(node -> clocks.accept(
+                                    new ClockReading(node, peerClock, call.rpc(), call.sentBootNanos(), nanos)));
+                    call.complete(in);
+                });
             case Frame.Failure(long id, ErrorCode code, String message) ->
                 finish(id, call -> call.reply().completeExceptionally(new CutlineException(code, message)));
             case Frame.NotServed(long id) -> finish(id, call -> calls.fail(call, "it is not ready"));

@@ -34,6 +34,11 @@ public interface Catalog {
         return holdsLease();
     }
 
+    /** What is held against this node's leases, and against any other age that it tells. */
+    default OtherClocks otherClocks() {
+        return OtherClocks.NONE;
+    }
+
     /** A state that holds every change acknowledged before this call. Fails with UNAVAILABLE after a few seconds without a leader. */
     CompletableFuture<ClusterState> sync();
 

@@ -8,6 +8,7 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.data.Mapping;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
@@ -49,6 +50,7 @@ class UnstartedGroupsTest {
                             info,
                             node,
                             node,
+                            OtherClocks.NONE,
                             () -> Optional.of(FOUNDED),
                             () -> Duration.ZERO,
                             () -> slowDisks.contains(node.self()),

@@ -7,6 +7,7 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.User;
 import io.cutline.core.access.Caller;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
@@ -14,6 +15,7 @@ import io.cutline.cut.Cuts;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.catalog.Relation;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -137,9 +139,11 @@ record NodeTables(
     }
 
     private Table standings(ClusterState state) {
+        boolean vouched = CpuScheduler.await(
+                cuts.checkClock().outcome(Duration.ofSeconds(1)).handle((_, failure) -> failure == null));
         List<List<Object>> rows = new ArrayList<>();
         for (IndexInfo index : byOid(state).values()) {
-            Cuts.Standing standing = cuts.standingOf(index);
+            Cuts.Standing standing = vouched ? cuts.standingOf(index) : cuts.unvouchedStandingOf(index);
             rows.add(row(
                     index.name(),
                     standing.newest().map(Cuts.Age::cutId).orElse(null),

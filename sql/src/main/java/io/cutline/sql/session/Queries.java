@@ -77,6 +77,7 @@ final class Queries implements QueryResult.Owner {
         query.refresh(transaction.number(), settings.zone(), watch);
         Runnable release = charge(query.extraBytes());
         watch.onClose(_ -> release.run());
+        ClockCheck clock = new ClockCheck(host.cuts(), query, watch);
         Snapshot snapshot = snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
         if (compiled.mode() == Statement.Mode.EXPLAIN) {
@@ -88,7 +89,8 @@ final class Queries implements QueryResult.Owner {
         }
         QueryResult result = new QueryResult(
                 run(query, values, snapshot, watch),
-                () -> runAtNewerCut(query, values, watch, compiled.columns()),
+                newerCut -> startOver(query, values, watch, compiled.columns(), newerCut),
+                clock,
                 compiled.columns(),
                 new Effects(compiled.effects(), host, settings, transaction, watch),
                 watch,
@@ -126,10 +128,10 @@ final class Queries implements QueryResult.Owner {
         return host.engine().start(first.again(compiled.plan()));
     }
 
-    /** Empty if the transaction is tied to its cut, or if the columns are no longer those that the client was told. */
-    private Optional<QueryResult.Run> runAtNewerCut(
-            PreparedQuery query, List<Object> values, CancellationToken watch, List<Column> columns) {
-        if (!transaction.passOverCut()) {
+    /** Empty if it needs a newer cut than the transaction is tied to, or if the columns are no longer those that the client was told. */
+    private Optional<QueryResult.Run> startOver(
+            PreparedQuery query, List<Object> values, CancellationToken watch, List<Column> columns, boolean newerCut) {
+        if (newerCut && !transaction.passOverCut()) {
             return Optional.empty();
         }
         Snapshot snapshot = snapshot(query, watch);

@@ -59,14 +59,19 @@ final class QueryResult implements Result {
         }
     }
 
-    private static final Supplier<Optional<Run>> NO_RERUN = Optional::empty;
+    interface Rerun {
+        /** Empty if that is not allowed. */
+        Optional<Run> start(boolean atNewerCut);
+    }
 
     private final List<Column> columns;
     private final UnaryOperator<Batch> effects;
     private final CancellationToken watch;
     private final Owner owner;
+    private final ClockCheck clock;
     private Run run;
-    private Supplier<Optional<Run>> rerun;
+    private final Rerun rerun;
+    private boolean passedOverCut;
     private boolean answering;
     private boolean closed;
     private boolean complete;
@@ -75,10 +80,11 @@ final class QueryResult implements Result {
     /** If so, the next rows have had their effects. */
     private boolean givenBack;
 
-    /** @param rerun starts the query at a newer cut, if that is allowed. It is used at most once, and before any row */
+    /** @param rerun is used only before any row, and at most once for a newer cut */
     QueryResult(
             Run run,
-            Supplier<Optional<Run>> rerun,
+            Rerun rerun,
+            ClockCheck clock,
             List<Column> columns,
             UnaryOperator<Batch> effects,
             CancellationToken watch,
@@ -86,6 +92,7 @@ final class QueryResult implements Result {
         this.effects = effects;
         this.run = run;
         this.rerun = rerun;
+        this.clock = clock;
         this.columns = columns;
         this.watch = watch;
         this.owner = owner;
@@ -152,11 +159,26 @@ final class QueryResult implements Result {
         Optional<Batch> next;
         do {
             watch.check();
-            next = watch.forClient(this::nextBatch);
+            next = watch.forClient(this::nextVouchedBatch);
         } while (next.isPresent() && next.get().rows() == 0);
         answering = true;
         if (next.isEmpty()) {
             run.answered().accept(stats().cpuNanos());
+        }
+        return next;
+    }
+
+    /** If the node's clock had stood still, the cut was older than it seemed, and the lease may have lapsed. */
+    private Optional<Batch> nextVouchedBatch() {
+        Optional<Batch> next = nextBatch();
+        while (!clock.wasRight(run::cancel)) {
+            try (Run _ = run) {
+                run = rerun.start(false)
+                        .orElseThrow(() -> ErrorCode.CUT_UNAVAILABLE.error(
+                                "the query's columns changed while this node stood still"));
+            }
+            watch.onCancel(run::cancel);
+            next = nextBatch();
         }
         return next;
     }
@@ -178,8 +200,9 @@ final class QueryResult implements Result {
             return run.again();
         }
         // The shards may have dropped the cut while this node was paused or cut off, and so could not lease it.
-        Optional<Run> atNewerCut = failure == ErrorCode.CUT_UNAVAILABLE ? rerun.get() : Optional.empty();
-        rerun = NO_RERUN;
+        Optional<Run> atNewerCut =
+                failure == ErrorCode.CUT_UNAVAILABLE && !passedOverCut ? rerun.start(true) : Optional.empty();
+        passedOverCut = true;
         atNewerCut.ifPresent(_ -> run.close());
         return atNewerCut;
     }

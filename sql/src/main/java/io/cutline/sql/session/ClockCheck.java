@@ -1,0 +1,40 @@
+package io.cutline.sql.session;
+
+import io.cutline.cluster.state.OtherClocks;
+import io.cutline.core.CutlineException;
+import io.cutline.cut.Cuts;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Has a second clock vouch for the one by which a query takes its cut and its lease. Begun before those, it runs beside the query. */
+final class ClockCheck {
+    private static final Duration PATIENCE = Duration.ofSeconds(4);
+
+    private final Cuts cuts;
+    private final CancellationToken watch;
+    private OtherClocks.Check check;
+    private boolean vouched;
+
+    ClockCheck(Cuts cuts, PreparedQuery query, CancellationToken watch) {
+        this.cuts = cuts;
+        this.watch = watch;
+        vouched = query.planned().compiled().indices().isEmpty();
+        check = vouched ? OtherClocks.Check.NONE : cuts.checkClock();
+    }
+
+    /**
+     * Asked before any rows are given. If not, the query must begin again, and the next check has begun.
+     *
+     * @param onCancel gets the watch back after the wait
+     */
+    boolean wasRight(Consumer<CutlineException> onCancel) {
+        if (!vouched) {
+            vouched = watch.await(check.outcome(PATIENCE));
+            watch.onCancel(onCancel);
+            if (!vouched) {
+                check = cuts.checkClock();
+            }
+        }
+        return vouched;
+    }
+}
