@@ -28,7 +28,7 @@ public enum PlantedBug {
     LATEST_DOES_NOT_WAIT(LatestDoesNotWait.class),
     SHARE_HELD_CUT(ShareHeldCut.class),
     RARE_CUTS(RareCuts.class),
-    SKIP_LOG_ON_START(SkipLogOnStart.class, ServeAfterLoss.class, ForgetLoss.class),
+    SKIP_LOG_ON_START(SkipLogOnStart.class),
     REUSE_UNPATCHED(ReuseUnpatched.class),
     NAMES_SURVIVE_RESTART(NamesSurviveRestart.class),
     NO_FAILOVER(NoFailover.class),

@@ -95,7 +95,9 @@ final class Diagnosis {
                 .flatMap(node -> survey.report(group, node))
                 .filter(ReplicaReport::uncleared)
                 .isPresent()) {
-            fatal.add(what + ": the leader has yet to show that it has every write that cuts have held");
+            fatal.add(
+                    what
+                            + ": the leader has yet to show that it has every write that cuts have held. Bring the metadata back, if it is away");
         }
         if (group.readers().size() < wanted) {
             lesser.add("%s: %d of %d replicas".formatted(what, group.readers().size(), wanted));

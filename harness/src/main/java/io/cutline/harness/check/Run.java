@@ -11,6 +11,7 @@ import io.cutline.harness.check.seen.Period;
 import io.cutline.harness.check.seen.Promise;
 import io.cutline.harness.check.tools.Tools;
 import io.cutline.tools.client.Node;
+import io.cutline.tools.client.RestClient;
 import io.cutline.tools.client.Router;
 import io.cutline.tools.util.Threads;
 import java.io.IOException;
@@ -74,6 +75,11 @@ final class Run {
                 notebook.clock().stop();
                 clients.join();
                 notebook.add(new Event.Trial(Promise.RECOVERS, "faults", 1, List.of(e.getMessage())));
+                if (e.getMessage().contains(RestClient.LOST_WRITES)) {
+                    // Such an index serves nothing, so no read can show what is missing.
+                    notebook.add(new Event.Trial(
+                            Promise.DURABLE, "losses that the cluster reports", 1, List.of(e.getMessage())));
+                }
             }
             harborline.noteCuts();
         }

@@ -4,6 +4,7 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.QueueDelay;
@@ -33,11 +34,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -190,6 +193,15 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
     public CompletableFuture<ClusterState> sync() {
         known = agreed;
         return CompletableFuture.completedFuture(known);
+    }
+
+    /** What the next checks of the clock come to. Later ones find it right. */
+    final Queue<CompletableFuture<Boolean>> clockChecks = new ConcurrentLinkedQueue<>();
+
+    @Override
+    public OtherClocks.Check checkClock() {
+        CompletableFuture<Boolean> outcome = clockChecks.poll();
+        return outcome == null ? OtherClocks.Check.NONE : _ -> outcome;
     }
 
     @Override

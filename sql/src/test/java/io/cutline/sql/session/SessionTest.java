@@ -348,6 +348,19 @@ class SessionTest {
     }
 
     @Test
+    void aQueryBeginsAgainIfTheClockHadStoppedAndFailsIfNoOtherVouches() {
+        node.clockChecks.add(CompletableFuture.completedFuture(false));
+        assertThat(run(QUERY + "; SHOW cutline.last_cut").getLast()).asString().contains("\"id\":\"102\"");
+        node.clockChecks.add(CompletableFuture.completedFuture(false));
+        run("BEGIN ISOLATION LEVEL REPEATABLE READ;" + QUERY + "; COMMIT");
+        assertThat(node.queries).extracting(query -> query.cut().id()).containsExactly(101L, 102L, 103L, 103L);
+
+        node.clockChecks.add(CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("no peer answers")));
+        run("SELECT 1");
+        fails(QUERY, ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
     void repeatableReadHoldsOneCutAndOneTime() {
         run("BEGIN ISOLATION LEVEL REPEATABLE READ;" + QUERY);
         node.now = node.now.plusSeconds(1);

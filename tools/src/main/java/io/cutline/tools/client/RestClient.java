@@ -21,6 +21,9 @@ import java.util.function.Consumer;
  * {@link UncheckedIOException}; a write is never sent again.
  */
 public final class RestClient {
+    /** What the cluster says of an index that it has stopped for a loss. */
+    public static final String LOST_WRITES = "has lost writes";
+
     private static final HttpClient HTTP = newClient();
     private static final String SCHEME = Login.GIVEN.isPresent() ? "https://" : "http://";
 
@@ -170,7 +173,7 @@ public final class RestClient {
         }
     }
 
-    /** Returns once this node reports that every copy of every shard serves. */
+    /** Returns once this node reports that every copy of every shard serves. Gives up at once if it reports {@link #LOST_WRITES}. */
     public void awaitGreen(Duration patience) {
         long deadline = System.nanoTime() + patience.toNanos();
         String last = "no answer";
@@ -181,6 +184,9 @@ public final class RestClient {
                     return;
                 }
                 last = health.body();
+                if (last.contains(LOST_WRITES)) {
+                    throw new IllegalStateException("%s will not be green by itself: %s".formatted(address, last));
+                }
             } catch (UncheckedIOException e) {
                 last = e.getMessage();
             }

@@ -26,7 +26,9 @@ public final class Recovery {
         for (Node node : nodes) {
             node.rest().awaitGreen(PATIENCE);
             RestClient.Response response = node.rest().post("/_sql", request);
-            while (!response.ok() && System.nanoTime() < deadline) {
+            while (!response.ok()
+                    && !response.body().contains(RestClient.LOST_WRITES)
+                    && System.nanoTime() < deadline) {
                 LockSupport.parkNanos(BACK_OFF.toNanos());
                 response = node.rest().post("/_sql", request);
             }
