@@ -4,18 +4,19 @@ import static io.cutline.cluster.TestCluster.MAPPING;
 import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.name;
 import static io.cutline.cluster.TestCluster.number;
-import static io.cutline.cluster.TestCluster.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.Learners;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -25,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 
 class DeletionTest {
+    /** With such write leases, a deletion ends only when enough replicas have closed. */
+    private static final Duration ENDLESS = Duration.ofDays(1);
+
     @TempDir
     Path root;
 
@@ -59,7 +63,7 @@ class DeletionTest {
     @Test
     @Execution(CONCURRENT)
     void aDeletionOutlivesItsCallerAndTheMetadatasLeader() throws IOException {
-        try (TestCluster cluster = new TestCluster(root, 5).start(0, 1, 2, 3, 4)) {
+        try (TestCluster cluster = new TestCluster(root, 5).writeLease(ENDLESS).start(0, 1, 2, 3, 4)) {
             cluster.awaitGreen();
             cluster.createIndex("a", 5, 0);
             int leader = number(cluster.awaitGreen().metadataLeader().orElseThrow());
@@ -89,7 +93,7 @@ class DeletionTest {
     @Test
     @Execution(CONCURRENT)
     void aReplacementThatNoGroupHasAdmittedDoesNotSpeakForItsPredecessor() throws IOException {
-        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+        try (TestCluster cluster = new TestCluster(root, 3).writeLease(ENDLESS).start(0, 1, 2, 3)) {
             int away = createIndexAndPickAPeerOfN3(cluster, true);
             cluster.crash(away, 3);
             assertThat(cluster.startAs(4, "n3", cluster.disk(4)).joined()).succeedsWithin(TestCluster.PATIENCE);
@@ -108,7 +112,7 @@ class DeletionTest {
     @Test
     @Execution(CONCURRENT)
     void oneThatAllItsGroupsHaveAdmittedDoes() throws IOException {
-        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+        try (TestCluster cluster = new TestCluster(root, 3).writeLease(ENDLESS).start(0, 1, 2, 3)) {
             // A failover of the metadata would use up some of the lease, within which the deletion must begin.
             int away = createIndexAndPickAPeerOfN3(cluster, false);
             cluster.crash(3);
@@ -139,43 +143,24 @@ class DeletionTest {
 
     @Test
     @Execution(CONCURRENT)
-    void anOperatorEndsTheWaitForANodeThatIsGoneForGood() throws IOException {
+    void aDeletionWaitsOutTheLeaseOfANodeThatHangsEvenIfThatIsForgotten() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
             cluster.awaitGreen();
-            cluster.createIndex("forced", 4, 0);
-            cluster.createIndex("forgotten", 4, 0);
+            cluster.createIndex("a", 4, 0);
+            IndexInfo index = cluster.state().requireIndex("a");
             assertThat(cluster.state().metadata().hosts()).doesNotContain(name(3));
-            List<Path> onN3 = cluster.state()
-                    .dataGroups()
-                    .filter(group -> group.isOn(name(3)))
-                    .map(group -> cluster.folder(3, group))
-                    .toList();
-            eventually().until(() -> onN3.stream().allMatch(replica -> Files.exists(replica.resolve("listed"))));
-            cluster.crash(3);
-            cluster.admin().deleteIndex("forced");
-            cluster.admin().deleteIndex("forgotten");
-            eventually()
-                    .untilAsserted(
-                            () -> assertThat(cluster.admin().health().join().problems())
-                                    .filteredOn(problem -> problem.contains("waits for nodes [n3]"))
-                                    .hasSize(2));
+            try (TestCluster.Deafness _ = cluster.deafen(3)) {
+                cluster.admin().deleteIndex("a");
+                eventually().until(() -> cluster.state().indices().isEmpty());
+                cluster.admin().forgetNode(name(3)).join();
 
-            cluster.admin().acceptDataLoss("forced").join();
-            throughout().until(() -> cluster.state().deletions().keySet().equals(Set.of("forgotten")));
-
-            eventually().until(() -> !cluster.state().isUp(name(3)));
-            cluster.admin().forgetNode(name(3)).join();
+                eventually().until(() -> cluster.state().deletions().isEmpty());
+                assertThat(cluster.node(3).catalog().holdsWriteLease()).isFalse();
+            }
+            GroupInfo onN3 = index.groupsOn(name(3)).getFirst();
+            eventually().until(() -> Files.notExists(cluster.folder(3, onN3)));
+            cluster.createIndex("a", 1, 2);
             cluster.awaitGreen();
-            cluster.createIndex("forgotten", 1, 2);
-
-            // It was not gone after all, and so might have taken writes meanwhile.
-            cluster.start(3);
-            eventually()
-                    .untilAsserted(() -> assertThat(cluster.disk(3)
-                                    .resolve("forgotten")
-                                    .toFile()
-                                    .list())
-                            .hasSameSizeAs(onN3));
         }
     }
 }

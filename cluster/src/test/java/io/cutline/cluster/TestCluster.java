@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.data.LedgerChecks;
+import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeTraits;
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.Write;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -186,6 +189,20 @@ final class TestCluster implements AutoCloseable {
 
     void crash(int... nodes) {
         Arrays.stream(nodes).parallel().forEach(node -> running.remove(node).halt());
+    }
+
+    interface Deafness extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** Hangs the thread by which a node hears the metadata, and waits until it is listed as down. It must not be a voter. */
+    Deafness deafen(int node) {
+        CompletableFuture<Void> woken = new CompletableFuture<>();
+        ((MetadataClient) node(node).catalog()).listen(_ -> woken.join());
+        admin().putUser("news", Optional.of(UUID.randomUUID().toString()), Optional.of(Rights.NONE), Optional.empty());
+        eventually().until(() -> !state().isUp(name(node)));
+        return () -> woken.complete(null);
     }
 
     void stop(int node) {

@@ -1,11 +1,16 @@
 package io.cutline.acceptance.clients;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import io.cutline.cluster.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Login;
 import io.cutline.tools.client.RestClient.Response;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** A user is deleted while one of three nodes is out of touch. */
@@ -24,34 +29,57 @@ class RevokedUserTest {
     }
 
     @Test
-    void aNodeThatIsAGroupsMajorityGoesOnAndSoTheDeletionIsNotAcknowledged() throws IOException {
+    void norDoesOneThatIsAGroupsMajority() throws IOException {
         try (SecuredCluster cluster = new SecuredCluster(LocalCluster.ofNodes(3))) {
-            cluster.user("ana", "");
+            Login ana = cluster.user("ana", "'lone': 'write'");
+            cluster.send(cluster.admin, "PUT /lone", "{'settings': {'number_of_shards': 3, 'number_of_replicas': 0}}")
+                    .require();
+            cluster.send(cluster.admin, "PUT /_security/role/readers", "{'rights': {'lone': 'read'}}").require();
+            long began = System.nanoTime();
+            deafen(cluster);
+            List<CompletableFuture<Response>> changes = List.of(
+                    sendAside(cluster, "DELETE /_security/user/ana", ""),
+                    sendAside(cluster, "POST /_sql", "{'query': 'REVOKE SELECT ON lone FROM readers'}"));
+            CompletableFuture.anyOf(changes.getFirst(), changes.getLast()).join();
+            assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(NodeConfig.WRITE_LEASE);
+            changes.forEach(change -> change.join().require());
+            leaveAlone(cluster);
+            assertThat(sendAway(cluster, ana, "GET /").status()).isEqualTo(503);
+        }
+    }
+
+    @Test
+    void aNodeThatIsAGroupsMajorityAdmitsUsersWhileItsLeaseLasts() throws IOException {
+        try (SecuredCluster cluster = new SecuredCluster(LocalCluster.ofNodes(3))) {
             Login bob = cluster.user("bob", "'lone': 'write'");
             cluster.send(cluster.admin, "PUT /lone", "{'settings': {'number_of_shards': 3, 'number_of_replicas': 0}}")
                     .require();
-            cluster.send(cluster.admin, "PUT /_security/role/readers", "{'rights': {'lone': 'read'}}")
-                    .require();
-            Response deletion = deleteAnaUnheard(cluster);
-            assertThat(deletion.status()).isEqualTo(503);
-            assertThat(deletion.body())
-                    .contains("every node but [" + cluster.nodes.node(AWAY).name() + "]");
-            Response revocation =
-                    cluster.send(cluster.admin, "POST /_sql", "{'query': 'REVOKE SELECT ON lone FROM readers'}");
-            assertThat(revocation.status()).isEqualTo(503);
-            assertThat(revocation.body()).contains("every node but [");
-            leaveAlone(cluster);
+            cluster.nodes.kill(0);
+            cluster.nodes.kill(1);
+            await("the shorter lease, on queries, lapses")
+                    .atMost(Duration.ofSeconds(40))
+                    .until(() -> sendAway(cluster, cluster.admin, "GET /lone/_mapping")
+                                    .status()
+                            == 503);
             sendAway(cluster, bob, "GET /").require();
         }
     }
 
     private static Response deleteAnaUnheard(SecuredCluster cluster) {
+        deafen(cluster);
+        return cluster.send(cluster.admin, "DELETE /_security/user/ana", "");
+    }
+
+    private static CompletableFuture<Response> sendAside(SecuredCluster cluster, String request, String body) {
+        return CompletableFuture.supplyAsync(() -> cluster.send(cluster.admin, request, body), Thread::startVirtualThread);
+    }
+
+    private static void deafen(SecuredCluster cluster) {
         cluster.send(cluster.admin, "GET /_cluster/health?wait_for_status=green&timeout=90s", "")
                 .require();
         cluster.nodes.pause(AWAY);
         // This answers the paused node's last poll, so that news of the deletion cannot lie waiting in its socket.
         cluster.send(cluster.admin, "PUT /_security/user/other", "{'password': 'any will do', 'rights': {}}");
-        return cluster.send(cluster.admin, "DELETE /_security/user/ana", "");
     }
 
     private static void leaveAlone(SecuredCluster cluster) {

@@ -65,7 +65,7 @@ final class Freezing implements AutoCloseable {
         return new Command.Freeze(freeze, planned);
     }
 
-    /** Takes the version that shows the {@link #entry}. Fails with VERSION_CONFLICT as soon as the freeze has ended. */
+    /** Takes the version that shows the {@link #entry}. Fails with UNAVAILABLE as soon as the freeze has ended. */
     void awaitLeases(long version, Duration writeLease) throws InterruptedException, ExecutionException {
         CompletableFuture<Void> fenced = metadata.spreadToWriters(version, Optional.of(hosts), writeLease);
         try {
@@ -81,9 +81,13 @@ final class Freezing implements AutoCloseable {
 
     /** Ties a loss that was decided after the wait to this freeze. It must give up no more than the operator's command found. */
     Command.AcceptLoss cover(Command.AcceptLoss loss, ClusterState state) {
+        List<GroupInfo> needed = groupsToFreeze(loss, state);
+        if (needed.isEmpty()) {
+            return loss;
+        }
         requireStanding();
         if (!freeze.absent().containsAll(loss.absent())
-                || !groupsToFreeze(loss, state).stream().map(GroupInfo::id).allMatch(freeze.groups()::contains)) {
+                || !needed.stream().map(GroupInfo::id).allMatch(freeze.groups()::contains)) {
             throw ErrorCode.VERSION_CONFLICT.error(
                     "nothing was given up, since index [", loss.index(), "] lost more replicas meanwhile: look again");
         }
@@ -92,7 +96,7 @@ final class Freezing implements AutoCloseable {
 
     private void requireStanding() {
         if (!stands()) {
-            throw ErrorCode.VERSION_CONFLICT.error(
+            throw ErrorCode.UNAVAILABLE.error(
                     "the override was called off, as it is when a node returns. See the cluster's health, and try again if index [",
                     freeze.index(),
                     "] is still red");

@@ -7,6 +7,7 @@ import io.cutline.cluster.health.Detours;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
@@ -21,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +34,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real clients and leaders of the metadata over a model log, while an index is deleted and created over and over. */
 class LeaseSimulationTest {
@@ -39,6 +43,12 @@ class LeaseSimulationTest {
     private static final List<String> NODES = List.of("n0", "n1", "n2", "n3", "n4");
     private static final GroupInfo METADATA = GroupInfo.unstarted(new UUID(0, 0), 0, 0, VOTERS);
     private static final List<String> HOLDERS = List.of("n2", "n3", "n4");
+
+    /** Such write leases leave only the quicker ways to finish. */
+    private static final Duration ENDLESS = Duration.ofDays(1);
+
+    /** Such ones lapse during many of the faults. */
+    private static final Duration SHORT = Duration.ofSeconds(14);
 
     @TempDir
     Path folder;
@@ -122,6 +132,86 @@ class LeaseSimulationTest {
         assertThat(world.timeToSpread()).isLessThan(Duration.ofSeconds(1));
     }
 
+    @Test
+    void onceAForcedActIsDoneNoProcessWithAWriteLeaseLacksIt() {
+        Seeds.run(60, 600, seed -> {
+            World world = new World(seed, SHORT);
+            for (int step = 0; step < 30; step++) {
+                world.fault();
+                switch (world.sim.random().nextInt(6)) {
+                    case 0 -> world.replace(world.any(List.of("n3", "n4")));
+                    case 1, 2 -> world.forget("n3");
+                    default -> {}
+                }
+                world.sim.run(Duration.ofMillis(world.sim.random().nextInt(1000)));
+                world.createOrDelete();
+                world.changeAndSpreadToWriters(world.any(VOTERS));
+                world.sim.run(Duration.ofMillis(world.sim.random().nextInt(8000)));
+            }
+            world.heal();
+            world.log.elect("n0", "n1");
+            world.sim.run(Duration.ofSeconds(30));
+            assertThat(world.spreadToWriters).isPositive();
+            assertThat(world.agreed().deletions()).isEmpty();
+            assertThat(world.agreed().fencing()).isEmpty();
+            assertThat(world.clients.values()).allMatch(MetadataClient::holdsWriteLease);
+        });
+    }
+
+    @Test
+    void aWriteLeaseOutlivesItsNodesPlaceInTheListAndTheLeaderThatGrantedIt() {
+        World world = new World(1, NodeConfig.WRITE_LEASE);
+        world.sim.network().isolate("n3", NODES);
+        world.sim.run(Duration.ofSeconds(5));
+        world.forget("n3");
+        world.sim.run(Duration.ofSeconds(1));
+        assertThat(world.agreed().nodes()).doesNotContainKey("n3");
+        world.log.elect("n1", "n2");
+        world.sim.run(Duration.ofSeconds(10));
+
+        assertThat(world.timeToSpreadToWriters()).isBetween(Duration.ofSeconds(45), Duration.ofSeconds(65));
+        assertThat(world.clients.get("n3").holdsWriteLease()).isFalse();
+    }
+
+    @Test
+    void aLeaseThatOneLeaderHasWaitedOutHoldsUpNoLaterOne() {
+        World world = new World(1, NodeConfig.WRITE_LEASE);
+        assertThat(world.timeToSpreadToWriters()).isLessThan(Duration.ofSeconds(1));
+        world.sim.node("n3").orElseThrow().crash();
+        world.sim.run(Duration.ofSeconds(70));
+        world.log.elect("n1", "n2");
+        world.sim.run(Duration.ofSeconds(10));
+        assertThat(world.timeToSpreadToWriters()).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void aDeletionWhoseQuorumIsOutOfReachFinishesByItself() {
+        World world = new World(1, Duration.ofSeconds(30));
+        List.of("n3", "n4").forEach(away -> world.sim.network().isolate(away, VOTERS));
+        assertThat(world.timeToDelete()).isBetween(Duration.ofSeconds(29), Duration.ofSeconds(33));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1600, 3000, 15_000})
+    void aNodeThatIsTooSlowForItsPollsKeepsItsWriteLease(int delayMillis) {
+        for (String slow : List.of("n1", "n3")) {
+            World world = new World(1, NodeConfig.WRITE_LEASE);
+            world.sim.network().slowDown(slow, Duration.ofMillis(delayMillis));
+            assertThat(world.losesItsWriteLease(slow)).as(slow).isFalse();
+        }
+    }
+
+    /** The other voters then turn it away at once, so the leader is the only one that it finds silent. */
+    @Test
+    void soDoesOneWhoseLeaderIsTooSlowForIt() {
+        World world = new World(1, NodeConfig.WRITE_LEASE);
+        world.findsNoDetours.add("n3");
+        world.sim.network().slowDown("n0", "n3", Duration.ofSeconds(2));
+        assertThat(world.losesItsWriteLease("n3")).isFalse();
+    }
+
+    private record Run(String name, MetadataClient client) {}
+
     private final class World {
         final Simulation sim;
         final ModelLog<byte[]> log;
@@ -136,10 +226,23 @@ class LeaseSimulationTest {
         /** The highest version that is said to have reached every node with a lease. */
         private long spread;
 
+        /** Likewise, with a write lease. */
+        private long spreadToWriters;
+
+        private final Duration writeLease;
+        /** Every process that was ever started. One that was replaced is judged as if it had only hung. */
+        private final List<Run> processes = new ArrayList<>();
+
+        private final Set<String> findsNoDetours = new HashSet<>();
         private int applied;
         private int created;
 
         World(long seed) {
+            this(seed, ENDLESS);
+        }
+
+        World(long seed, Duration writeLease) {
+            this.writeLease = writeLease;
             sim = new Simulation(seed);
             log = new ModelLog<>(sim, VOTERS);
             try {
@@ -157,17 +260,38 @@ class LeaseSimulationTest {
         }
 
         private void start(String name, Path data) throws IOException {
+            start(name, name + ":9300", data);
+        }
+
+        /** The planner wants five voters, and the model ends no move, so that is called off first. */
+        void forget(String node) {
+            GroupInfo voters = agreed().metadata();
+            MetadataClient client = clients.get("n1");
+            client.submit(new Command.ChangeGroups(List.of(new GroupChange(voters, voters.settledOn(VOTERS)))))
+                    .thenCompose(_ -> client.submit(new Command.ForgetNode(node)));
+        }
+
+        /** Of a node that is no voter. */
+        void replace(String name) {
+            try {
+                start(name, name + ":" + processes.size(), folder);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private void start(String name, String address, Path data) throws IOException {
             SimNode node = sim.start(name);
             node.clock().runAt(sim.random().nextDouble(0.98, 1.02));
             PeerHealth health = new PeerHealth(node, node);
             Detours detours =
                     new Detours(node, node, health, () -> clients.get(name).state());
             MetadataService service = new MetadataService(
-                    detours, new ModelHost(node, log), node, Duration.ofHours(1), NodeConfig.WRITE_LEASE, sim.random());
+                    detours, new ModelHost(node, log), node, Duration.ofHours(1), writeLease, sim.random());
             if (VOTERS.contains(name)) {
                 service.open(data, METADATA, _ -> {});
             }
-            NodeInfo info = new NodeInfo(name, name + ":9300", "", "", "", true, false);
+            NodeInfo info = new NodeInfo(name, address, "", "", "", true, false);
             MetadataClient client = new MetadataClient(info, detours.withoutPings(), node, () -> Optional.of(METADATA));
             Set<UUID> mine = new HashSet<>();
             client.listen(state -> state.deletions()
@@ -176,7 +300,12 @@ class LeaseSimulationTest {
                             Duration.ofMillis(sim.random().nextInt(200)), () -> mine.add(deletion.index()))));
             closed.put(name, mine);
             clients.put(name, client);
-            client.start(mine::contains, () -> true, health::watch);
+            processes.add(new Run(name, client));
+            client.start(mine::contains, () -> true, peer -> {
+                if (!findsNoDetours.contains(name)) {
+                    health.watch(peer);
+                }
+            });
         }
 
         ClusterState agreed() {
@@ -203,15 +332,58 @@ class LeaseSimulationTest {
                     throw new AssertionError(node + " can answer without a change that has spread");
                 }
             }
+            processes.stream().filter(run -> run.client().holdsWriteLease()).forEach(this::judgeWriter);
             for (UUID index : finished) {
-                if (HOLDERS.stream()
-                                .filter(node -> !closed.get(node).contains(index))
-                                .count()
-                        > 1) {
+                if (writeLease.equals(ENDLESS)
+                        && HOLDERS.stream()
+                                        .filter(node -> !closed.get(node).contains(index))
+                                        .count()
+                                > 1) {
                     throw new AssertionError("a quorum of a deleted index is open");
                 }
             }
             sim.after(Duration.ofMillis(20), this::judge);
+        }
+
+        private void judgeWriter(Run writer) {
+            ClusterState known = writer.client().state();
+            if (known.version() < spreadToWriters) {
+                throw new AssertionError(writer.name() + " can write without a change that has spread");
+            }
+            Optional<UUID> deleted = known.index("a").map(IndexInfo::uuid).filter(finished::contains);
+            if (deleted.isPresent()
+                    && HOLDERS.contains(writer.name())
+                    && writer.client().equals(clients.get(writer.name()))
+                    && HOLDERS.stream()
+                                    .filter(node -> isOpenOn(node, deleted.get()))
+                                    .count()
+                            > 1) {
+                throw new AssertionError(writer.name() + " can lead a quorum of a deleted index");
+            }
+        }
+
+        private boolean isOpenOn(String node, UUID index) {
+            return clients.get(node).state().index("a").map(IndexInfo::uuid).equals(Optional.of(index));
+        }
+
+        boolean losesItsWriteLease(String node) {
+            return sim.runUntil(() -> !clients.get(node).holdsWriteLease(), Duration.ofMinutes(3));
+        }
+
+        CompletableFuture<Void> changeAndSpreadToWriters(String node) {
+            MetadataClient client = clients.get(node);
+            return client.submit(
+                            new Command.Drain("n4", !agreed().nodes().get("n4").draining()))
+                    .thenCompose(version -> client.spreadToWriters(version, Optional.empty(), writeLease)
+                            .thenRun(() -> spreadToWriters = Math.max(spreadToWriters, version)));
+        }
+
+        Duration timeToSpreadToWriters() {
+            long start = sim.nowNanos();
+            CompletableFuture<Void> done = changeAndSpreadToWriters("n1");
+            sim.runUntil(done::isDone, Duration.ofMinutes(2));
+            assertThat(done).isCompleted();
+            return Duration.ofNanos(sim.nowNanos() - start);
         }
 
         boolean isLeased(String node) {

@@ -104,6 +104,17 @@ class LoginsTest {
     }
 
     @Test
+    void aGroupThatIsBeingDeletedStillVouchesForANodeThatHasNotHeardOfThat() {
+        start(List.of(List.of("f")));
+        cutOff("f");
+        simulation.network().isolate("f", NODES.subList(0, 5));
+        states.replaceAll((node, state) -> node.equals("f") ? state : new Command.DeleteIndex("t").applyTo(state));
+        assertThat(simulation.runUntil(deleteAna()::isDone, Duration.ofMinutes(2)))
+                .isTrue();
+        assertThat(awaited(logins.get("f").current())).isCompletedExceptionally();
+    }
+
+    @Test
     void aNodeFindsTheOneGroupOfManyThatStillHasItsMajority() {
         start(IntStream.range(0, 12)
                 .mapToObj(i -> i == 11 ? List.of("e") : List.of("a", "x" + i, "y" + i))

@@ -1,0 +1,85 @@
+package io.cutline.cluster;
+
+import static io.cutline.cluster.TestCluster.PATIENCE;
+import static io.cutline.cluster.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import io.cutline.cluster.state.Catalog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+
+/** What the write lease stops, and what waits for it. */
+@Execution(CONCURRENT)
+class WriteLeaseTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aGroupServesNothingOnceItsLeaderHasLongBeenWithoutTheMetadata() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            fillAnIndexWithoutReplicas(cluster);
+            try (TestCluster.Deafness _ = cluster.deafen(3)) {
+                eventually().until(() -> !cluster.node(3).catalog().holdsWriteLease());
+                CompletableFuture<Long> count =
+                        cluster.node(3).documents().count(cluster.state().requireIndex("a"));
+                assertThatThrownBy(count::join).hasMessageContaining("its lease has lapsed");
+            }
+            cluster.awaitGreen();
+            cluster.write("a", 40);
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    /** Nobody can tell that the node has crashed, so its lease is watched as if it had only hung. */
+    @Test
+    void aReplicaIsGivenUpOnlyWhenItsNodesLeaseHasLapsed() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            fillAnIndexWithoutReplicas(cluster);
+            Catalog hung = cluster.node(3).catalog();
+            cluster.crash(3);
+
+            CompletableFuture<Void> accepted = cluster.admin().acceptDataLoss("a");
+            eventually().until(() -> cluster.state().requireIndex("a").epoch() > 0);
+            assertThat(hung.holdsWriteLease()).isFalse();
+            assertThat(accepted).succeedsWithin(PATIENCE);
+            cluster.write("a", 40);
+        }
+    }
+
+    @Test
+    void aNodeThatReturnsWhileTheOverrideWaitsLosesNothing() throws IOException {
+        try (TestCluster cluster =
+                new TestCluster(root, 3).writeLease(Duration.ofDays(1)).start(0, 1, 2, 3)) {
+            fillAnIndexWithoutReplicas(cluster);
+            cluster.crash(3);
+            CompletableFuture<Void> accepted = cluster.admin().acceptDataLoss("a");
+            eventually()
+                    .until(() -> cluster.admin()
+                            .health()
+                            .join()
+                            .problems()
+                            .toString()
+                            .contains("frozen"));
+
+            cluster.start(3);
+            assertThatThrownBy(accepted::join).hasMessageContaining("called off");
+            cluster.awaitGreen();
+            cluster.write("a", 40);
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    private static void fillAnIndexWithoutReplicas(TestCluster cluster) {
+        cluster.awaitGreen();
+        cluster.createIndex("a", 4, 0);
+        cluster.write("a", 40);
+        assertThat(cluster.state().requireIndex("a").groupsOn("n3")).isNotEmpty();
+    }
+}

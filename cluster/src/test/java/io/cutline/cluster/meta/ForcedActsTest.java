@@ -1,0 +1,166 @@
+package io.cutline.cluster.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.cluster.NodeConfig;
+import io.cutline.cluster.state.Author;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.Fences;
+import io.cutline.cluster.state.GroupChange;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.Holder;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.User;
+import io.cutline.core.access.Rights;
+import io.cutline.core.data.Mapping;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** The entries of the acts that wait for leases, in the orders in which a log may come to hold them. */
+class ForcedActsTest {
+    private static final List<String> HOSTS = List.of("a", "b", "c");
+    private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, HOSTS, HOSTS);
+    private static final IndexInfo INDEX =
+            new IndexInfo("t", new UUID(0, 2), 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(GROUP));
+    private static final List<String> ABSENT = List.of("b", "c");
+    private static final Command.AcceptLoss LOSS =
+            new Command.AcceptLoss("t", List.of(new GroupChange(GROUP, GROUP.rescuedOn(List.of("a")))), ABSENT);
+    private static final Fences.Freeze FREEZE = new Fences.Freeze(new UUID(0, 3), "t", List.of(GROUP.id()), ABSENT);
+    private static final long BEFORE_THE_LAPSE = NodeConfig.WRITE_LEASE.toNanos();
+    private static final long AFTER_THE_LAPSE = Duration.ofSeconds(64).toNanos();
+
+    private final Grants grants = new Grants(NodeConfig.WRITE_LEASE, 0);
+    private ClusterState state =
+            new ClusterState(1, Map.of("a", up("a"), "b", up("b"), "c", up("c")), Map.of("t", INDEX));
+
+    @Test
+    void aLossEndsItsFreeze() {
+        freeze();
+        assertThat(state.fences().isFrozen(GROUP.id())).isTrue();
+        assertThat(state.requireIndex("t")).isEqualTo(INDEX);
+
+        apply(LOSS.under(FREEZE));
+        assertThat(state.fences().isFrozen(GROUP.id())).isFalse();
+        assertThat(state.requireIndex("t").groupOf(0).members()).containsExactly("a");
+    }
+
+    @Test
+    void aLossIsVoidIfANodeHasComeAndGoneSinceItsFreeze() {
+        freeze();
+        see(up("b"));
+        assertThat(state.fences().isFrozen(GROUP.id())).isFalse();
+        see(up("b").asDown());
+        assertThatThrownBy(() -> apply(LOSS.under(FREEZE))).hasMessageContaining("may have taken writes");
+    }
+
+    @Test
+    void aFreezeThatComesAfterANodesReturnIsRefused() {
+        assertThatThrownBy(() -> apply(new Command.Freeze(FREEZE, LOSS))).hasMessageContaining("has returned");
+    }
+
+    @Test
+    void theLeaderEndsAFreezeWhoseCommandHasDied() {
+        freeze();
+        assertThat(grants.due(state, 0)).isEmpty();
+        apply(grants.due(state, AFTER_THE_LAPSE).orElseThrow());
+        assertThat(state.fences()).isEqualTo(Fences.NONE.with(FREEZE));
+
+        apply(grants.due(state, 2 * AFTER_THE_LAPSE).orElseThrow());
+        assertThat(state.fences()).isEqualTo(Fences.NONE);
+        assertThatThrownBy(() -> apply(LOSS.under(FREEZE))).hasMessageContaining("may have taken writes");
+    }
+
+    @Test
+    void aVoterWhoseLeaseHasLapsedStillMakesAQuorumWithOneWhoseLeaseHasNot() {
+        see(up("c").asDown());
+        apply(new Command.EndLeases(state.fences().lapsing()));
+        apply(new Command.DeleteIndex("t"));
+        apply(new Command.ForgetNode("c"));
+        hasClosed(up("a"));
+        assertThatTheDeletionWaitsForTheLapse();
+    }
+
+    @Test
+    void replacementsDoNotSpeakForPredecessorsThatAreAQuorumByThemselves() {
+        List<NodeInfo> present = List.of(up("a"), at("b", "elsewhere"), at("c", "elsewhere"));
+        apply(new Command.SeeNodes(present));
+        apply(new Command.DeleteIndex("t"));
+        present.forEach(this::hasClosed);
+        assertThatTheDeletionWaitsForTheLapse();
+    }
+
+    /** A voter that replays them must agree with one that has checkpointed them. */
+    @Test
+    void storedEntriesFromBeforeWriteLeasesRecordNone() {
+        apply(new Command.SeeNodes(List.of(up("b").asDown()), false));
+        apply(new Command.DeleteIndex("t"));
+        apply(new Command.MarkForced(INDEX.uuid()));
+        assertThat(state.fencing()).isEmpty();
+        assertThat(state.deletions().get("t").forced()).isTrue();
+        assertThat(state.deleted()).isEmpty();
+    }
+
+    @Test
+    void afterALossOfMetadataAnyProcessMayHaveALease() {
+        state = state.afterLossOfMetadata();
+        state.nodes().values().forEach(this::hasClosed);
+        var news = new MetadataCalls.News(state.version(), Optional.of(List.of("a")));
+        assertThat(grants.writesGoBy(news, state, BEFORE_THE_LAPSE)).isFalse();
+        assertThat(grants.writesGoBy(news, state, AFTER_THE_LAPSE)).isTrue();
+    }
+
+    @Test
+    void afterALossOfMetadataAUserReturnsOnlyWhenAnAdministratorNamesIt() {
+        User admin = new User("secret", Rights.ALL);
+        Optional<Author> ana = Optional.of(new Author("ana", "secret"));
+        state = state.withUsers(Map.of("ana", admin, "bob", admin)).afterLossOfMetadata();
+        assertThatThrownBy(() -> apply(new Command.ResumeUser("ana", ana))).hasMessageContaining("suspended");
+
+        apply(new Command.PutUser("bob", Optional.of("new"), Optional.of(Rights.NONE), Optional.empty()));
+        apply(new Command.ResumeUser("ana", Optional.empty()));
+        assertThat(state.users().get("ana")).isEqualTo(admin);
+        assertThat(state.users().get("bob").suspended()).isTrue();
+
+        apply(new Command.ResumeUser("bob", ana));
+        assertThat(state.users().get("bob")).isEqualTo(new User("new", Rights.NONE));
+    }
+
+    private void assertThatTheDeletionWaitsForTheLapse() {
+        assertThat(grants.due(state, 0)).isEmpty();
+        assertThat(grants.due(state, BEFORE_THE_LAPSE)).isEmpty();
+        assertThat(grants.due(state, AFTER_THE_LAPSE)).contains(new Command.FinishDeletion(INDEX.uuid()));
+    }
+
+    private void hasClosed(NodeInfo node) {
+        grants.asked(Holder.of(node), state.version(), Set.of(INDEX.uuid()));
+    }
+
+    private void freeze() {
+        ABSENT.forEach(node -> see(up(node).asDown()));
+        apply(new Command.Freeze(FREEZE, LOSS));
+    }
+
+    private void see(NodeInfo node) {
+        apply(new Command.SeeNodes(List.of(node)));
+    }
+
+    private void apply(Command command) {
+        state = command.applyTo(state).withVersion(state.version() + 1);
+    }
+
+    private static NodeInfo up(String name) {
+        return at(name, "home");
+    }
+
+    private static NodeInfo at(String name, String site) {
+        return new NodeInfo(name, name + "." + site + ":9300", "", "", "", true, false);
+    }
+}
