@@ -31,6 +31,11 @@ record Independence(LocalCluster cluster, Notebook notebook, Duration length) {
     private static final Duration BASELINE = Duration.ofSeconds(5);
     private static final Duration WRITE_GAP = Duration.ofMillis(100);
 
+    /** A write lease of 60 s counts from the last poll that was answered, which may have been sent a moment before the fault. */
+    private static final Duration LEASE_SURELY_HOLDS = Duration.ofSeconds(58);
+
+    private static final Duration LEASE_HAS_LAPSED = Duration.ofSeconds(60);
+
     /** A query that needs the lost shard fails and names it, and the index's other shards take writes. */
     void loseShard(int victim, int witness) {
         Map<Integer, Key> keys = createIndex();
@@ -43,12 +48,20 @@ record Independence(LocalCluster cluster, Notebook notebook, Duration length) {
         dropIndex(witness);
     }
 
-    /** With one node left there is no metadata majority and no new cut, and that node's own shard needs neither. */
+    /** With one node left there is no metadata majority and no new cut. That node's own shard needs neither, until its lease lapses. */
     void leaveAlone(int survivor, List<Integer> others) {
-        Map<Integer, Key> keys = createIndex();
+        Key key = createIndex().get(survivor);
+        Runnable write = () -> write(survivor, key, "writes to the last node");
+        long leasedUntil = notebook.now() + LEASE_SURELY_HOLDS.toNanos();
         others.forEach(cluster::kill);
-        notebook.sleep(length);
-        write(survivor, keys.get(survivor), "writes to the last node");
+        long aloneUntil = notebook.now() + length.toNanos();
+        Threads.repeatDuring(
+                () -> notebook.clock().sleepUntil(Math.min(aloneUntil, leasedUntil)), WRITE_GAP, List.of(write));
+        notebook.clock().sleepUntil(aloneUntil);
+        if (length.compareTo(LEASE_HAS_LAPSED) >= 0) {
+            RestClient.Response response = cluster.rest(survivor).attempt("PUT", key.path(), "{}");
+            notebook.add(new Event.WriteWithoutLease(response.status(), response.body()));
+        }
         others.forEach(cluster::startNode);
         dropIndex(survivor);
     }

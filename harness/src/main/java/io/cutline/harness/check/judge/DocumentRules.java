@@ -47,6 +47,12 @@ record DocumentRules(Events events, Ledger ledger, Findings findings) {
         events.all(Event.WriteAlone.class)
                 .forEach(write -> findings.check(
                         Promise.INDEPENDENT_SHARDS, write.situation(), write.status() / 100 == 2, write::toString));
+        events.all(Event.WriteWithoutLease.class)
+                .forEach(write -> findings.check(
+                        Promise.INDEPENDENT_SHARDS,
+                        "refusals once the lease has lapsed",
+                        write.status() == 503,
+                        write::toString));
     }
 
     /** The writer knows what its document holds, so it knows whether a condition is met. */

@@ -106,6 +106,9 @@ public sealed interface Event {
      */
     record WriteAlone(String situation, int status, String body) implements Event {}
 
+    /** A write to a node that had been without the metadata for longer than its lease. */
+    record WriteWithoutLease(int status, String body) implements Event {}
+
     /** Writes that needed only the node that they were sent to, before another node was slowed and while it was. */
     record WriteTimes(int slowed, List<Span> before, List<Span> during) implements Event {}
 

@@ -60,6 +60,7 @@ class JudgeTest {
             new Event.Bulk(span(15_000), 100, true),
             new Event.Doubt(A1.shard(), nanos(21_000), nanos(22_000)),
             new Event.WriteAlone("writes", 201, ""),
+            new Event.WriteWithoutLease(503, "its lease has lapsed"),
             timedWrites(35, 110),
             new Event.Conversation(0, List.of(cut(0, 0), cut(0, 0), cut(1, 0))),
             // Until a deletion is acknowledged, the old index may be read and written.
@@ -171,6 +172,7 @@ class JudgeTest {
                         Promise.INDEPENDENT_SHARDS,
                         "a whole shard waits for others",
                         new Event.WriteAlone("writes", 503, "no metadata")),
+                lie(Promise.INDEPENDENT_SHARDS, "a lease never lapses", new Event.WriteWithoutLease(200, "")),
                 lie(
                         Promise.AT_MOST_ONCE,
                         "a write has two numbers",
