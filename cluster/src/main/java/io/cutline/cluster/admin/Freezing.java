@@ -25,8 +25,10 @@ final class Freezing implements AutoCloseable {
     private final Command.AcceptLoss planned;
     private final Fences.Freeze freeze;
     private final List<String> hosts;
+    private final int epoch;
 
-    private Freezing(MetadataClient metadata, Command.AcceptLoss planned, List<GroupInfo> groups) {
+    private Freezing(MetadataClient metadata, Command.AcceptLoss planned, List<GroupInfo> groups, int epoch) {
+        this.epoch = epoch;
         this.metadata = metadata;
         this.planned = planned;
         freeze = new Fences.Freeze(
@@ -43,7 +45,10 @@ final class Freezing implements AutoCloseable {
     /** Nothing, if the loss leaves behind no process that could lead. */
     static Optional<Freezing> neededFor(Command.AcceptLoss loss, ClusterState state, MetadataClient metadata) {
         List<GroupInfo> groups = groupsToFreeze(loss, state);
-        return groups.isEmpty() ? Optional.empty() : Optional.of(new Freezing(metadata, loss, groups));
+        return groups.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Freezing(
+                        metadata, loss, groups, state.requireIndex(loss.index()).epoch()));
     }
 
     private static List<GroupInfo> groupsToFreeze(Command.AcceptLoss loss, ClusterState state) {
@@ -82,7 +87,8 @@ final class Freezing implements AutoCloseable {
     /** Ties a loss that was decided after the wait to this freeze. It must give up no more than the operator's command found. */
     Command.AcceptLoss cover(Command.AcceptLoss loss, ClusterState state) {
         List<GroupInfo> needed = groupsToFreeze(loss, state);
-        if (needed.isEmpty()) {
+        if (needed.isEmpty() && state.requireIndex(loss.index()).epoch() > epoch) {
+            // The replicas have been given up, and only forcing the survivors has to be repeated.
             return loss;
         }
         requireStanding();
