@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.net.NettyTransport;
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
 import io.cutline.cluster.state.Catalog;
@@ -138,9 +139,9 @@ class DataServiceTest {
                         new CpuScheduler(1),
                         InstantSource.system());
                 GroupReplica replica = data.open(INDEX, GROUP, folder.resolve("replica"), _ -> {})) {
-            var leading = (GroupCalls.Leading.Yes)
-                    await().atMost(patience).until(replica::leading, GroupCalls.Leading.Yes.class::isInstance);
+            await().atMost(patience).until(replica::leading, GroupCalls.Leading.Yes.class::isInstance);
             Supplier<CompletableFuture<String>> write = () -> {
+                RaftReplica.Status leading = replica.raft().status();
                 var entry = new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of());
                 var request = new GroupCalls.Request(GROUP.id(), leading.term(), leading.appliedIndex(), entry);
                 return transport
@@ -175,6 +176,8 @@ class DataServiceTest {
             assertThat(write.get().join()).contains("is giving up");
 
             goOnWith(GROUP.rescuedOn(List.of("n0")));
+            replica.raft().skipToTerm(RaftReplica.firstTermOf(1)).join();
+            await().atMost(patience).until(replica::leading, GroupCalls.Leading.Yes.class::isInstance);
             assertThat(write.get().join()).startsWith("Done");
         }
     }
