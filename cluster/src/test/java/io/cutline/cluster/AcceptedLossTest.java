@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.Era;
+import io.cutline.cluster.meta.LossPlan;
+import io.cutline.cluster.meta.Succession;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.User;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -78,7 +82,7 @@ class AcceptedLossTest {
                     .ignoreExceptions()
                     .until(() -> cluster.admin().acceptMetadataLoss().join() == null);
 
-            cluster.start(1, 2).awaitGreen();
+            cluster.start(1, 2).rejoin("changes to the metadata", 1, 2).awaitGreen();
             eventually().until(() -> Files.notExists(cluster.folder(host, group)));
             assertThat(cluster.disk(host).resolve("forgotten"))
                     .isDirectoryRecursivelyContaining("glob:**/" + group.id() + "-*/**/log_*");
@@ -127,7 +131,7 @@ class AcceptedLossTest {
                     .join();
             cluster.crash(0, 1);
             acceptMetadataLoss(cluster.start(2), 2, 2);
-            cluster.start(0, 1).awaitGreen();
+            cluster.start(0, 1).rejoin("changes to the metadata", 0, 1).awaitGreen();
             assertThat(cluster.state().requireIndex("a").mapping()).isEqualTo(TestCluster.MAPPING);
 
             assertThatThrownBy(
@@ -151,7 +155,7 @@ class AcceptedLossTest {
             cluster.admin().keepDeletes("a", 2).join();
             cluster.crash(0, 1);
             acceptMetadataLoss(cluster.start(2), 2, 2);
-            cluster.start(0, 1).awaitGreen();
+            cluster.start(0, 1).rejoin("changes to the metadata", 0, 1).awaitGreen();
 
             cluster.admin()
                     .putMapping("a", new Mapping(List.of(), Map.of(Mapping.ROOT, Mapping.Dynamic.TRUE), "", 0, 0))
@@ -195,7 +199,9 @@ class AcceptedLossTest {
             cluster.crash(0, 1);
 
             acceptMetadataLoss(cluster.start(2), 3, 2);
-            assertThat(cluster.node(3).catalog().leased().join().users()).isEmpty();
+            assertThat(cluster.node(3).catalog().leased().join().users().values())
+                    .hasSize(20)
+                    .allMatch(User::suspended);
         }
     }
 
@@ -208,6 +214,7 @@ class AcceptedLossTest {
             acceptMetadataLoss(cluster.start(0), 0, 0);
             long term = cluster.node(0).metadataBlob().leadingTerm().orElseThrow();
             long version = cluster.state().version();
+            long cutIds = cluster.node(0).metadataBlob().cutIds();
             Instant first = Instant.now();
             cluster.crash(0);
             // Only the clock tells the two apart, and it counts seconds.
@@ -217,8 +224,9 @@ class AcceptedLossTest {
             assertThat(cluster.state().version()).isGreaterThan(version);
             assertThat(Era.of(cluster.node(1).metadataBlob().leadingTerm().orElseThrow())
                             .start())
-                    .as("what cut ids start from")
+                    .as("what versions start from")
                     .isGreaterThan(term);
+            assertThat(cluster.node(1).metadataBlob().cutIds()).isPositive().isNotEqualTo(cutIds);
         }
     }
 
@@ -271,18 +279,29 @@ class AcceptedLossTest {
         }
     }
 
-    /** What is left of bug 15a. The second survivor has just the disk and the clock that the first had, so it cannot know to go higher. */
+    /** The second survivor has just the disk that the first had, and its clock is set back, so its numbers are the lower. */
     @Test
-    void expectedToFailALossThatNobodyInReachSawHasTheHigherEraIfTheClockIsSetBack() {
-        Random random = new Random(1);
+    void aLossThatNobodyInReachSawDoesNotOutrankALaterOneIfTheClockIsSetBack() {
         Instant firstLoss = Instant.parse("2030-01-01T00:00:00Z");
-        Era lastKnownToBoth = Era.of(7);
-        Era first = lastKnownToBoth.next(firstLoss, random);
-        assertThat(lastKnownToBoth.next(firstLoss.minusSeconds(1), random).start())
-                .isLessThan(first.start());
+        ClusterState first = afterLoss(1, firstLoss);
+        ClusterState second = afterLoss(2, firstLoss.minusSeconds(1));
+
+        assertThat(second.version()).isLessThan(first.version());
+        assertThat(Roster.of(first).sharesHistoryWith(Roster.of(second))).isFalse();
+        assertThat(first.ancestry().isBetterThan(second.ancestry())).isFalse();
+        assertThat(first.ancestry().keepsChangesOf(second.ancestry())).isFalse();
+        assertThat(first.history().lastLoss().cutIds())
+                .isNotEqualTo(second.history().lastLoss().cutIds());
     }
 
-    private static void acceptMetadataLoss(TestCluster cluster, int asked, int survivor) {
+    private static ClusterState afterLoss(int survivor, Instant clock) {
+        List<String> survivors = List.of(name(survivor));
+        ClusterState knownToBoth = ClusterState.EMPTY.withVersion(7);
+        LossPlan plan = new LossPlan(survivor, Era.of(7).next(clock, new Random(1)), survivors, knownToBoth);
+        return Succession.next(knownToBoth, new Command.BeginHistory(plan, survivors), survivor);
+    }
+
+    static void acceptMetadataLoss(TestCluster cluster, int asked, int survivor) {
         ClusterNode node = cluster.node(asked);
         eventually()
                 .until(() -> node.clusterId().isPresent()

@@ -131,11 +131,11 @@ class AdminTest {
             cluster.admin().deleteIndex("single").join();
 
             // The others return with the writes that were given up, and must not bring them back.
-            cluster.start(1, 2).awaitGreen();
+            cluster.start(1, 2).rejoin("may have writes to index", 1, 2).awaitGreen();
             cluster.assertEveryReplicaHas("copied", 60);
             cluster.crash(1);
             cluster.restoreDisk(1, withTheLostWrites);
-            cluster.start(1).awaitGreen();
+            cluster.start(1).rejoin("may have writes to index", 1).awaitGreen();
             cluster.assertEveryReplicaHas("copied", 60);
         }
     }

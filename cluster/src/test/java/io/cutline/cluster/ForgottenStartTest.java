@@ -52,6 +52,7 @@ class ForgottenStartTest {
             throughout().until(() -> cluster.groups("a").equals(List.of(group)));
             assertThat(cluster.admin().health().join().status()).isEqualTo(Health.Status.RED);
 
+            cluster.forgetStoredStates(3);
             cluster.start(3).awaitGreen();
             assertThat(cluster.count("a")).isEqualTo(10);
         }
@@ -73,9 +74,10 @@ class ForgottenStartTest {
 
             IOUtils.rm(metadata);
             Files.move(old, metadata);
+            cluster.forgetStoredStates(0);
             Files.writeString(cluster.folder(0, group).resolve("log/voters"), "damaged");
             cluster.start(0);
-            awaitProblem(cluster, "Corrupt");
+            cluster.awaitProblem(0, "Corrupt");
             throughout().until(() -> cluster.admin().health().join().status() == Health.Status.RED);
 
             cluster.admin().acceptDataLoss("a").join();
@@ -99,6 +101,7 @@ class ForgottenStartTest {
 
             IOUtils.rm(metadata, cluster.folder(0, group).resolve("listed"));
             Files.move(old, metadata);
+            cluster.forgetStoredStates(0);
             cluster.start(0).assertIsKeptAsForgotten(0, group);
         }
     }
@@ -109,7 +112,9 @@ class ForgottenStartTest {
     void aNodeThatItHasLeftDoesNotStartItEmpty(boolean replaced) throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
             GroupInfo group = forgetThatItLeft(cluster, replaced, false);
-            awaitProblem(cluster, "moved or replaced");
+            cluster.forgetStoredStates(0, 1, 2, 3);
+            cluster.start(0, 1, 2, 3);
+            cluster.awaitProblem(0, "moved or replaced");
             throughout().until(() -> cluster.groups("a").equals(List.of(group)));
             assertThat(cluster.admin().health().join().status()).isEqualTo(Health.Status.RED);
 
@@ -118,19 +123,39 @@ class ForgottenStartTest {
         }
     }
 
-    /** What is left. That node's disk is old too, and so just as it was when the group had yet to start. */
-    @Test
+    /** That node's disk is old too, and so just as it was when the group had yet to start. Only n3 knows better, and it comes late. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     @Execution(CONCURRENT)
-    void expectedToFailANodeThatDoesNotKnowThatItLeftStartsItEmpty() throws IOException {
+    void norDoesANodeThatDoesNotKnowThatItLeft(boolean replaced) throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
-            GroupInfo group = forgetThatItLeft(cluster, false, true);
+            forgetThatItLeft(cluster, replaced, true);
+            cluster.start(0, 1, 2).awaitProblem(0, "nodes [n3] may have writes");
+            throughout().until(() -> cluster.state().indices().values().stream().noneMatch(IndexInfo::open));
+
+            cluster.start(3).awaitProblem(0, "the metadata has gone back");
+            cluster.admin().acceptMetadataLoss().join();
             cluster.awaitGreen();
-            assertThat(cluster.count("a")).as("of 10 that were acknowledged").isZero();
-            cluster.assertIsKeptAsForgotten(3, group);
+            assertThat(cluster.count("a")).as("of 10 that were acknowledged").isEqualTo(10);
         }
     }
 
-    /** A group on n2 is moved to n3, or replaced by one there. Then the metadata goes back, with the rest of the disks or alone. */
+    @Test
+    @Execution(CONCURRENT)
+    void anOperatorCanStartItWithoutANodeThatIsGone() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            cluster.awaitGreen();
+            GroupInfo group = createUnstarted(cluster, "a", 2);
+            cluster.crash(0, 1, 2, 3);
+            Files.delete(cluster.folder(2, group));
+
+            cluster.start(0, 1, 2).awaitProblem(0, "cutline admin accept-data-loss a");
+            cluster.admin().acceptDataLoss("a").join();
+            cluster.write("a", 10);
+        }
+    }
+
+    /** A group on n2 is moved to n3, or replaced by one there. Then the metadata goes back, with the rest of the disks or alone. No node runs afterwards. */
     private static GroupInfo forgetThatItLeft(TestCluster cluster, boolean replaced, boolean wholeDisks)
             throws IOException {
         cluster.awaitGreen();
@@ -159,7 +184,6 @@ class ForgottenStartTest {
             IOUtils.rm(part);
             Files.move(old.get(node).resolve(cluster.disk(node).relativize(part)), part);
         }
-        cluster.start(0, 1, 2, 3);
         return group;
     }
 
@@ -171,15 +195,8 @@ class ForgottenStartTest {
         ((MetadataClient) cluster.node(0).catalog()).submit(command).join();
     }
 
-    private static void awaitProblem(TestCluster cluster, String part) {
-        eventually()
-                .untilAsserted(() -> assertThat(
-                                cluster.admin().health().join().problems().toString())
-                        .contains(part));
-    }
-
     /** A file in the place of its folder keeps the group from starting. */
-    private static GroupInfo createUnstarted(TestCluster cluster, String name, int host) throws IOException {
+    static GroupInfo createUnstarted(TestCluster cluster, String name, int host) throws IOException {
         GroupInfo group = GroupInfo.unstarted(UUID.randomUUID(), 0, 1, List.of(TestCluster.name(host)));
         Files.createFile(cluster.folder(host, group));
         var index = new IndexInfo(

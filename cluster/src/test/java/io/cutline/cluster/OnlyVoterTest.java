@@ -141,21 +141,44 @@ class OnlyVoterTest {
         return fromItsTimeAlone;
     }
 
-    /** What is left of bug 4: the seed has never been told to take more seeds. What it acknowledged is at least kept. */
     @Test
-    void expectedToFailASoleSeedWhoseFirstStartOnThisBuildIsFromAnOldDiskGoesOnAlone() throws IOException {
+    void aSoleSeedWhoseFirstStartOnThisBuildIsFromAnOldDiskWaits() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
             Path fromItsTimeAlone = growAsAnEarlierBuildWould(cluster);
+            cluster.write("a", 20);
             cluster.crash(0, 1, 2);
             cluster.restoreDisk(0, fromItsTimeAlone);
-            cluster.start(0).awaitHealth(Health.Status.YELLOW);
-            cluster.write("a", 20);
-            cluster.start(1, 2).awaitGreen();
+            startAsAfterAnUpgrade(cluster).awaitProblem(0, "cutline admin confirm-alone");
+            throughout().until(() -> !cluster.node(0).joined().isDone());
 
-            assertThat(cluster.count("a")).as("of 20 that were acknowledged").isZero();
-            String group = cluster.groups("a").getFirst().id().toString();
-            assertThat(cluster.disk(0).resolve("forgotten"))
-                    .isDirectoryContaining(kept -> kept.getFileName().toString().startsWith(group));
+            cluster.crash(0);
+            cluster.seeds(3);
+            cluster.start(0, 1, 2).awaitGreen();
+            cluster.assertNothingLost("a");
         }
+    }
+
+    @Test
+    void aSingleNodeNeedsOneCommandAfterAnUpgradeUnlessItsSeedsAreKeptUp() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.crash(0);
+            startAsAfterAnUpgrade(cluster).awaitGreen();
+
+            cluster.crash(0);
+            startAsAfterAnUpgrade(cluster.startedByHand()).awaitProblem(0, "confirm-alone");
+            cluster.crash(0);
+            cluster.start(0).awaitProblem(0, "confirm-alone");
+            cluster.node(0).confirmAlone();
+            cluster.awaitGreen();
+            cluster.crash(0);
+            cluster.start(0).awaitGreen();
+        }
+    }
+
+    private static TestCluster startAsAfterAnUpgrade(TestCluster cluster) throws IOException {
+        Files.delete(cluster.disk(0).resolve("node.vouched"));
+        cluster.forgetStoredStates(0);
+        return cluster.start(0);
     }
 }

@@ -315,6 +315,7 @@ class RecoveryTest {
             eventually().until(() -> Files.exists(cluster.folder(3, made).resolve("listed")));
             long version = cluster.state().version();
             cluster.crash(0, 1, 2, 3);
+            cluster.forgetStoredStates(3);
 
             for (int node = 0; node < 3; node++) {
                 cluster.restoreDisk(node, old.get(node));
@@ -350,6 +351,7 @@ class RecoveryTest {
             cluster.crash(0);
             IOUtils.rm(metadata);
             Files.move(old, metadata);
+            cluster.forgetStoredStates(0);
 
             cluster.start(0).awaitGreen();
             assertThatThrownBy(

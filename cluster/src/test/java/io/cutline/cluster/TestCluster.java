@@ -228,6 +228,31 @@ final class TestCluster implements AutoCloseable {
         Files.move(replica, disk(node));
     }
 
+    /** As if an earlier build had last run on their folders, so that none can tell that the metadata has gone back. */
+    void forgetStoredStates(int... nodes) throws IOException {
+        for (int node : nodes) {
+            IOUtils.rm(disk(node).resolve("state"));
+        }
+    }
+
+    /** The first health, as that node sees it, to have a problem with this text. */
+    Health awaitProblem(int node, String part) {
+        return eventually()
+                .until(
+                        () -> node(node).admin().health().join(),
+                        health -> health.problems().toString().contains(part));
+    }
+
+    /** For nodes that an override gave up, and that must not have joined by themselves, for this reason. */
+    TestCluster rejoin(String reason, int... nodes) {
+        for (int node : nodes) {
+            assertThat(awaitProblem(node, reason).status()).isEqualTo(Health.Status.RED);
+            assertThat(node(node).joined()).isNotDone();
+            assertThat(node(node).rejoin()).succeedsWithin(PATIENCE).isEqualTo(true);
+        }
+        return this;
+    }
+
     Health awaitHealth(Health.Status status) {
         running.values().forEach(node -> assertThat(node.joined()).succeedsWithin(PATIENCE));
         Health health = admin().awaitHealth(status, PATIENCE).join();
