@@ -11,8 +11,20 @@ updates in the other spelling, three were acknowledged and left the old value, t
 | **Replace the value where it stands** | Chosen. The source is still streamed, beside a tree of the update's paths. |
 
 **A dot is not always a step.** The first draft let any value at a path remove every key below it. A document that counts visits by domain would then have lost
-`"example.com.au"` whenever `"example.com"` changed. So a string, number or boolean stands beside longer keys unless the mapping has its name. A null removes
-them, unless the source shows that the shorter key held no object. A null for a key that the document lacks cannot be told from the removal of an object, and is taken for that.
+`"example.com.au"` whenever `"example.com"` changed. So a string, number or boolean stands beside longer keys.
+
+The second draft still took any other value for the replacement of an object. `{"example.com": null}` dropped `"example.com.au"`, and so did `[]`, and a list of files
+for version `"1.2"` dropped those of `"1.2.3"`. It failed 13 cases of `UpdateTest`.
+
+| for a null above an unmapped dotted key | why not |
+| --- | --- |
+| Remove the key | A silent loss, which ba9da66c did not have. |
+| Keep it, as ba9da66c and OpenSearch do | If `o.g` is mapped later, it shows a value that `{"o": null}` was meant to clear. |
+| Go by whether the update's own key has a dot | `{"o.p": null}` above `"o.p.g"` looks just like the two hosts. |
+| **Ask the mapping, then the source, and otherwise refuse** | Chosen. It also needs no second pass. A map that is declared with `"enabled": false` is never refused. |
+
+**Memory.** An update of 90 kB can have 90,000 dots, and each is a node of the tree. Forty writers of such updates did not end a node with a heap of 300 MB, on four cores,
+but nothing bounded how many trees stood at once. So an update takes a turn of 400 bytes for each step before it is read.
 
 **A dotted name into an array of objects is refused.** By path, `{"lines.0.sku": "A"}` replaces all the lines with one object. Nobody who sends that means it.
 

@@ -50,9 +50,23 @@ public final class DocumentParser {
         return paths.mostCopies();
     }
 
-    /** Whether a dotted name is that of a field, or of an object that holds one. */
-    public boolean isMapped(String name) {
-        return paths.hasAnyWithin(name + '.');
+    /** An object that is declared, holds no field and takes no new ones is a map, whose keys may be anything. */
+    Dot dotAfter(String name) {
+        if (paths.valueAlong(name + '.') != null) {
+            return Dot.CHARACTER;
+        }
+        if (paths.hasAnyWithin(name + '.')
+                || (!name.isEmpty() && mapping.dynamic().containsKey(name))) {
+            return Dot.STEP;
+        }
+        for (int end = name.lastIndexOf('.'); end > 0; end = name.lastIndexOf('.', end - 1)) {
+            String object = name.substring(0, end);
+            if (mapping.dynamic().containsKey(object)) {
+                boolean isMap = mapping.dynamicAt(object) == Mapping.Dynamic.FALSE && !paths.hasAnyWithin(object + '.');
+                return isMap ? Dot.CHARACTER : Dot.UNKNOWN;
+            }
+        }
+        return Dot.UNKNOWN;
     }
 
     public static void checkId(String id) {

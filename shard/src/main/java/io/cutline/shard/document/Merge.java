@@ -19,24 +19,25 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * Writes one source anew with a {@link Patch}. {@code {"o.g": 1}} and {@code {"o": {"g": 1}}} name one path. A value replaces
  * the source's where that stands, in the source's spelling. What the source lacks comes last, in the update's.
  *
- * <p>A dot may also be a mere character, as in {@code "example.com"} beside {@code "example.com.au"}. No nesting spells a string,
- * number or boolean with keys below it, so both keys stay, unless the mapping has the shorter name.
+ * <p>A dot may also be a mere character, as in {@code "example.com"} beside {@code "example.com.au"}. So a value removes the keys
+ * that go on from its own only if the mapping has an object there. No object is a string, number or boolean, so beside those they stay.
+ * Where nothing tells which is meant, the update is refused.
  */
 final class Merge {
-    private final Predicate<String> isMapped;
-    private final Map<PatchPath, Boolean> mapped = new HashMap<>();
+    private final Function<String, Dot> dotAfter;
+    private final Map<PatchPath, Dot> dots = new HashMap<>();
 
-    /** Where the source has a value that holds no object, so that keys which go on from there are no members of it. */
+    /** Where the update replaces a string, number or boolean, or an array of those. */
     private final Set<PatchPath> leaves = new HashSet<>();
 
-    /** Those for whose value a key that goes on from there was left out. */
-    private final Set<PatchPath> emptied = new HashSet<>();
+    /** Where it may replace an object that the source spells with dots, each with one such key. */
+    private final Map<PatchPath, String> dottedObjects = new LinkedHashMap<>();
 
     /** By {@link Value#number}. */
     private final BitSet written = new BitSet();
@@ -48,26 +49,14 @@ final class Merge {
     private JsonGenerator out;
     private boolean changed;
 
-    Merge(Predicate<String> isMapped) {
-        this.isMapped = isMapped;
+    Merge(Function<String, Dot> dotAfter) {
+        this.dotAfter = dotAfter;
     }
 
     /** @param root null to go by spelling alone, as is every path that the update does not name */
     Patch.Result run(byte[] source, Members changes, PatchPath root, int expectedBytes) {
         // Not by way of a string, which with its builder would take six times the document's size.
         ByteArrayOutputStream merged = new ByteArrayOutputStream(expectedBytes);
-        pass(source, changes, root, merged);
-        // A leaf may come after the keys that go on from it.
-        if (emptied.stream().anyMatch(path -> !replacesMembers(path))) {
-            merged.reset();
-            pass(source, changes, root, merged);
-        }
-        return new Patch.Result(merged.toByteArray(), changed);
-    }
-
-    private void pass(byte[] source, Members changes, PatchPath root, ByteArrayOutputStream merged) {
-        written.clear();
-        changed = false;
         Json.readObject(source, parser -> {
             try (JsonGenerator generator =
                     Json.FACTORY.createGenerator(new OutputStreamWriter(merged, StandardCharsets.UTF_8))) {
@@ -77,6 +66,21 @@ final class Merge {
             }
             return merged;
         });
+        // Only now, since a leaf may come after the keys that go on from it.
+        dottedObjects.forEach(this::requireNoDoubt);
+        return new Patch.Result(merged.toByteArray(), changed);
+    }
+
+    private void requireNoDoubt(PatchPath path, String key) {
+        if ((dotAfter(path) == Dot.STEP) == leaves.contains(path)) {
+            throw ErrorCode.BAD_DOCUMENT.error(
+                    "the document's key [",
+                    key,
+                    "] may lie within [",
+                    path.name(),
+                    "] or beside it: give it a value or null in the same update.",
+                    " In an object that is mapped with \"enabled\": false, such keys stand side by side");
+        }
     }
 
     /** @param alike the update's object that is spelled as the one that the parser is at */
@@ -127,7 +131,7 @@ final class Merge {
                 });
             }
         }
-        if (path != null && content != Json.Content.OBJECTS && value.content() != Json.Content.SCALARS) {
+        if (path != null && content == Json.Content.SCALARS && value.content() != Json.Content.SCALARS) {
             leaves.add(path);
         }
         write(key, value);
@@ -135,17 +139,22 @@ final class Merge {
 
     /** For a value of the source that is no object, and from which a dotted key of the update goes on. */
     private void passThrough(String key, PatchPath path) throws IOException {
+        Dot dot = dotAfter(path);
         Json.Content content;
-        if (old.hasToken(JsonToken.VALUE_NULL) || isMapped(path)) {
+        if (dot == Dot.STEP) {
             changed = true;
             content = Json.pass(old, () -> {});
         } else {
             out.writeFieldName(key);
             content = Json.copy(old, out);
         }
-        if (content == Json.Content.OBJECTS) {
+        if (content == Json.Content.OBJECTS && dot != Dot.CHARACTER) {
             throw ErrorCode.BAD_DOCUMENT.error(
                     "[", path.name(), "] is an array of objects, which a dotted name cannot update: send all of it");
+        }
+        if (content == Json.Content.SCALARS && dot == Dot.STEP) {
+            throw ErrorCode.BAD_DOCUMENT.error(
+                    "[", path.name(), "] is no object in this document: to replace its value, send it in braces");
         }
     }
 
@@ -158,20 +167,26 @@ final class Merge {
         PatchPath path = object;
         for (int i = 0; i < steps.length - 1 && path != null; i++) {
             path = path.child(steps[i]);
-            if (path != null && path.value() != null && replacesMembers(path)) {
-                emptied.add(path);
-                return true;
+            if (path != null && mayReplaceObject(path)) {
+                if (!old.hasToken(JsonToken.VALUE_NULL)) {
+                    dottedObjects.putIfAbsent(path, key);
+                }
+                if (dotAfter(path) == Dot.STEP) {
+                    return true;
+                }
             }
         }
         return false;
     }
 
-    private boolean replacesMembers(PatchPath path) {
-        return (path.value().content() != Json.Content.SCALARS && !leaves.contains(path)) || isMapped(path);
+    private boolean mayReplaceObject(PatchPath path) {
+        return path.value() != null
+                && path.value().content() != Json.Content.SCALARS
+                && dotAfter(path) != Dot.CHARACTER;
     }
 
-    private boolean isMapped(PatchPath path) {
-        return mapped.computeIfAbsent(path, _ -> isMapped.test(path.name()));
+    private Dot dotAfter(PatchPath path) {
+        return dots.computeIfAbsent(path, _ -> dotAfter.apply(path.name()));
     }
 
     /** Writes those of the update's values that have not found a place in the source. */

@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * A partial update: objects merge key by key, and any other value replaces. Numbers keep the digits they were sent with.
@@ -18,6 +18,8 @@ import java.util.function.Predicate;
  * <p>A tree of small values takes thirty times the memory of their text, so only the keys of the update are held as one.
  */
 public final class Patch {
+    private static final long BYTES_PER_STEP = 400;
+
     /** @param changed false only if the source says what it said before */
     @SuppressWarnings("ArrayRecordComponent")
     public record Result(byte[] source, boolean changed) {}
@@ -46,31 +48,37 @@ public final class Patch {
     /** Null if a dot means nothing. */
     private final PatchPath root;
 
-    private final Predicate<String> isMapped;
+    private final Function<String, Dot> dotAfter;
     private int keys;
 
-    private Patch(byte[] doc, PatchPath root, Predicate<String> isMapped) {
+    private Patch(byte[] doc, PatchPath root, Function<String, Dot> dotAfter) {
         this.root = root;
-        this.isMapped = isMapped;
+        this.dotAfter = dotAfter;
         patchBytes = doc.length;
         changes = Json.readObject(doc, json -> readMembers(json, root));
     }
 
-    /**
-     * @param isMapped whether a dotted name is that of a field, or of an object that holds one
-     * @throws CutlineException if {@code doc} is not a JSON object, or gives one path two values
-     */
-    public static Patch byPath(byte[] doc, Predicate<String> isMapped) {
-        return new Patch(doc, PatchPath.root(), isMapped);
+    /** @throws CutlineException if {@code doc} is not a JSON object, or gives one path two values */
+    public static Patch byPath(byte[] doc, DocumentParser parser) {
+        return new Patch(doc, PatchPath.root(), parser::dotAfter);
+    }
+
+    /** At least what the keys of this update take once it is read. Each has a colon, and each step within one a dot or an escape. */
+    public static long bytesOfKeys(byte[] doc) {
+        int steps = 0;
+        for (int i = 0; i < doc.length && steps < Json.MAX_KEYS; i++) {
+            steps += doc[i] == ':' || doc[i] == '.' || doc[i] == '\\' ? 1 : 0;
+        }
+        return BYTES_PER_STEP * steps;
     }
 
     /** One to which a dot means nothing. */
     public static Patch bySpelling(byte[] doc) {
-        return new Patch(doc, null, _ -> false);
+        return new Patch(doc, null, _ -> Dot.CHARACTER);
     }
 
     public Result applyTo(byte[] source) {
-        return new Merge(isMapped).run(source, changes, root, source.length + patchBytes);
+        return new Merge(dotAfter).run(source, changes, root, source.length + patchBytes);
     }
 
     private Members readMembers(JsonParser json, PatchPath object) throws IOException {

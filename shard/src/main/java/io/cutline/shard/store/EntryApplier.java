@@ -14,6 +14,7 @@ import io.cutline.shard.part.Document;
 import io.cutline.shard.part.Newest;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Applies the writes of one log entry to a view's open memtable. A write is checked in full before it changes anything. */
 final class EntryApplier {
@@ -77,8 +78,8 @@ final class EntryApplier {
                     yield put(index.id(), old, index.source(), numberAfter(index.id(), old, index.external()));
                 }
                 case Write.Create create -> create(create, old);
-                case Write.Update update -> update(update, Patch.byPath(update.doc(), parser::isMapped), old);
-                case Write.UpdateBySpelling update -> update(update.request(), Patch.bySpelling(update.doc()), old);
+                case Write.Update update -> update(update, doc -> Patch.byPath(doc, parser), old);
+                case Write.UpdateBySpelling update -> update(update.request(), Patch::bySpelling, old);
                 case Write.Delete delete -> delete(delete, old);
             };
         } catch (CutlineException refused) {
@@ -106,7 +107,10 @@ final class EntryApplier {
         return put(create.id(), old, create.source(), numberAfter(create.id(), old, create.external()));
     }
 
-    private WriteResult update(Write.Update update, Patch patch, Newest old) throws IOException {
+    private WriteResult update(Write.Update update, Function<byte[], Patch> reading, Newest old) throws IOException {
+        long keyBytes = Patch.bytesOfKeys(update.doc());
+        turn.growTo(keyBytes);
+        Patch patch = reading.apply(update.doc());
         if (!(old instanceof Newest.Row) && update.upsert().isEmpty()) {
             throw ErrorCode.DOCUMENT_MISSING.error("[", update.id(), "]: document missing");
         }
@@ -125,7 +129,10 @@ final class EntryApplier {
         }
         // It is read twice, so that nothing wide is held during the wait.
         long size = row.part().source(row.row(), reads).length;
-        turn.growTo(2 * rewrittenBytes + MEMORY_PER_PATCHED_BYTE * size + bytesOfCopies(size + update.doc().length));
+        turn.growTo(keyBytes
+                + 2 * rewrittenBytes
+                + MEMORY_PER_PATCHED_BYTE * size
+                + bytesOfCopies(size + update.doc().length));
         byte[] before = row.part().source(row.row(), reads);
         rewrittenBytes += before.length;
         Patch.Result patched = patch.applyTo(before);

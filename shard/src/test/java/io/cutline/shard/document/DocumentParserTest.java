@@ -133,7 +133,8 @@ class DocumentParserTest {
     @Test
     void aPatchMergesObjectsAndKeepsNumbersAsSpelled() throws IOException {
         byte[] old = json("{'a':{'b':-0.0,'c':[1,2],'d':{'e':1}},'n':1.10,'s':'\\n😀','gone':1}");
-        byte[] merged = Patch.byPath(json("{'a':{'c':[{'f':1e400}],'d':2},'gone':null,'new':{}}"), _ -> false)
+        byte[] merged = Patch.byPath(
+                        json("{'a':{'c':[{'f':1e400}],'d':2},'gone':null,'new':{}}"), new DocumentParser(Mapping.EMPTY))
                 .applyTo(old)
                 .source();
         assertThat(merged)

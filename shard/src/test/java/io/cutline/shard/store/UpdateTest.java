@@ -117,7 +117,9 @@ class UpdateTest {
 
             if (update(patch, true) instanceof WriteResult.Failed refused) {
                 assertThat(!mappedFromTheStart && OBJECTS.stream().anyMatch(patched::containsKey))
-                        .as("only the null of an unmapped object may be in doubt: %s with %s, %s", before, patch, refused)
+                        .as(
+                                "only the null of an unmapped object may be in doubt: %s with %s, %s",
+                                before, patch, refused)
                         .isTrue();
             } else {
                 patched.keySet().removeAll(OBJECTS);
