@@ -14,7 +14,10 @@ Each choice below was made by reasoning, and the cases of `FieldOptionsTest` for
 | **Refuse the document** | Chosen. Within the first document a fraction does win: `[1, 2.5]` is a `float`. |
 
 **Arrays.** Each object of an array gives each array field below it at least one element. An object with several values for one field is flattened, and so does not pair up with its siblings.
-To refuse it would have kept out ordinary documents, such as lines with tags, for which `= ANY` is right and no pairing exists. The first version padded at every write, which is
+To refuse it would have kept out ordinary documents, such as lines with tags, for which `= ANY` is right and no pairing exists. But `unnest("lines.sku", "lines.tags")` then gave one line's second tag to the next line.
+An option in the mapping would not mend that, since dynamic fields and `import` would have to set it by themselves. So the binder (`PairedArrays`) fails the query where two fields of one object are
+unnested in step and differ in length. It cannot see a pairing by subscripts or through an expression, nor two flattened fields whose lengths agree in every row. Only a row for each line would.
+The first version padded at every write, which is
 10^8 steps for 100,000 empty objects under 1,000 fields. So only a query pads, for the one field that it reads.
 
 **Dates.** `DateParts` builds the start of the period and then checks every part that was parsed against it, so no pattern can drop one. Weeks are ISO's through the formatter's locale.

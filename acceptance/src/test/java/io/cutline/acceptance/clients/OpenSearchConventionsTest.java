@@ -278,6 +278,26 @@ class OpenSearchConventionsTest {
         }
     }
 
+    @Test
+    void noValueIsPairedWithAnotherLine() {
+        put("/lined", "{'mappings': {'dynamic': true}}").require();
+        put("/lined/_doc/even", "{'n': [1], 'lines': [{'sku': 'A'}, {'sku': 'B', 'tags': ['x']}]}")
+                .require();
+        put("/lined/_doc/odd?refresh", "{'lines': [{'sku': 'C', 'tags': ['y', 'z']}, {'sku': 'D'}]}")
+                .require();
+        String pairs = "SELECT s, t FROM lined, unnest(\"lines.sku\", \"lines.tags\") u(s, t)";
+
+        assertThat(
+                        List.of(
+                                pairs,
+                                "SELECT unnest(\"lines.tags\"), unnest(\"lines.sku\") FROM lined",
+                                "WITH l(a, b) AS (SELECT \"lines.sku\", \"lines.tags\" FROM lined LIMIT 9) SELECT u.* FROM l, unnest(a, b) u"))
+                .allSatisfy(query -> assertThat(rest.sql(query).body()).contains("do not pair up"));
+        assertThat(rows(pairs + " WHERE _id = 'even' ORDER BY 1")).isEqualTo("[['A',null],['B','x']]");
+        assertThat(rows("SELECT count(*) FROM lined, unnest(n, \"lines.tags\")"))
+                .isEqualTo("[[5]]");
+    }
+
     private static void tool(String... arguments) throws IOException {
         String command = "%s %s --http %s --sql %s"
                 .formatted(

@@ -107,7 +107,9 @@ final class FromBinder {
                 .mapToObj(i -> new Field(columns.get(i).name(), variables.get(i), ObjectType.NONE, i >= mapped.size())
                         .markingRow(columns.get(i).equals(Column.ID)))
                 .toList();
-        return new Source(new Node.Scan(index.name(), columns, variables), Names.table(name, fields));
+        Node.Scan scan = new Node.Scan(index.name(), columns, variables);
+        PairedArrays.note(workspace, scan);
+        return new Source(scan, Names.table(name, fields));
     }
 
     /** A function sees the items before it, with or without LATERAL. Its one column has the table's name. */
