@@ -90,7 +90,7 @@ class ImportTest {
                         .require()
                         .get("rows"))
                 .hasToString(
-                        "[[\"Oslo\",[\"one\"],1.1,\"2024-01-02 00:00:00\",[30]],[null,[\"two\",\"three\"],null,null,[1,2]]]");
+                        "[[\"Oslo\",[\"one\"],1.1,\"2024-01-02 00:00:00+00\",[30]],[null,[\"two\",\"three\"],null,null,[1,2]]]");
         assertThat(copy.get("/shops/_doc/a%20%22b").body()).contains("1.10");
 
         Program missing = Program.run(Map.of(), command("absent"));

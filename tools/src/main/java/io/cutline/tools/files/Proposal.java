@@ -75,7 +75,8 @@ final class Proposal {
                 if (line <= SAMPLE_LINES || kinds.contains(NARROWER.get(kind))) {
                     kinds.add(kind);
                 }
-                if (value.isNumber()
+                // JSON with a point is a double already, which a decimal that a file declares is not.
+                if ((declared.containsKey(name) ? value.isNumber() : value.isIntegralNumber())
                         && value.decimalValue().precision() > NumbersSeen.ALWAYS_EXACT_DIGITS
                         && !firstRounded.containsKey(name)
                         && isRoundedByDouble(value.decimalValue())) {
