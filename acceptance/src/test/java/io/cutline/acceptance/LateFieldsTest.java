@@ -94,7 +94,7 @@ class LateFieldsTest {
         for (int node = 0; node < NODES; node++) {
             assertThat(rows(node, """
                             SELECT tag, body, big, "in.small", "in.price", ok, at::text FROM late ORDER BY _id"""))
-                    .isEqualTo("[[\"a\",\"Quick brown fox\",5000000000,7,1.5,true,\"2024-01-02 03:04:05\"],"
+                    .isEqualTo("[[\"a\",\"Quick brown fox\",5000000000,7,1.5,true,\"2024-01-02 03:04:05+00\"],"
                             + "[null,\"lazy fox\",1,null,null,null,null],"
                             + "[null,null," + bigOfUnfit + ",null,null,null,null]]");
             assertThat(rows(node, "SELECT _id FROM late WHERE match(body, 'FOX') ORDER BY 1"))

@@ -89,6 +89,10 @@ final class FieldValues {
         return coerces;
     }
 
+    boolean mayLose() {
+        return mayLose;
+    }
+
     /** Of one value. */
     Type sqlType() {
         return field.type().sqlType();

@@ -196,7 +196,7 @@ final class Reading {
         }
     }
 
-    /** A single-valued field that coerces takes an array with at most one value. */
+    /** A single-valued field whose mapping says {@code "coerce": true} takes an array with at most one value. */
     private void readField(int[] positions) throws IOException {
         place++;
         if (!json.hasToken(JsonToken.START_ARRAY)) {
@@ -207,7 +207,7 @@ final class Reading {
             FieldValues field = paths.field(position);
             if (field.isArray()) {
                 elementsOf(position);
-            } else if (!field.coerces()) {
+            } else if (!field.mayLose()) {
                 misfit(position, field.foundArray());
             }
         }

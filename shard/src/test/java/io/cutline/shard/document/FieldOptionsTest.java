@@ -51,11 +51,12 @@ class FieldOptionsTest {
             LONG          ; ;                          '1e999999999'       ; refused
             LONG          ; ;                          ''                  ; null
             LONG          ; ;                          true                ; refused
-            LONG          ; ;                          [5]                 ; 5
-            LONG          ; ;                          []                  ; null
-            LONG          ; ;                          [null,[5]]          ; 5
-            LONG          ; ;                          [5,5]               ; refused
-            KEYWORD       ; IGNORE_ABOVE=3;            ['four','one']      ; one
+            LONG          ; ;                          [5]                 ; refused
+            LONG          ; ;                          []                  ; refused
+            KEYWORD       ; IGNORE_ABOVE=3;            ['four','one']      ; refused
+            LONG          ; COERCE_WITH_LOSS=;         []                  ; null
+            LONG          ; COERCE_WITH_LOSS=;         [null,[5]]          ; 5
+            LONG          ; COERCE_WITH_LOSS=;         [5,5]               ; refused
             BYTE          ; ;                          128                 ; refused
             UNSIGNED_LONG ; ;                          -1                  ; refused
             FLOAT         ; ;                          '0.1'               ; 0.1
