@@ -1,16 +1,16 @@
 package io.cutline.acceptance.clients;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import io.cutline.cluster.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.cluster.NodeConfig;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Login;
 import io.cutline.tools.client.RestClient.Response;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A user is deleted while one of three nodes is out of touch. */
@@ -34,7 +34,8 @@ class RevokedUserTest {
             Login ana = cluster.user("ana", "'lone': 'write'");
             cluster.send(cluster.admin, "PUT /lone", "{'settings': {'number_of_shards': 3, 'number_of_replicas': 0}}")
                     .require();
-            cluster.send(cluster.admin, "PUT /_security/role/readers", "{'rights': {'lone': 'read'}}").require();
+            cluster.send(cluster.admin, "PUT /_security/role/readers", "{'rights': {'lone': 'read'}}")
+                    .require();
             long began = System.nanoTime();
             deafen(cluster);
             List<CompletableFuture<Response>> changes = List.of(
@@ -71,7 +72,8 @@ class RevokedUserTest {
     }
 
     private static CompletableFuture<Response> sendAside(SecuredCluster cluster, String request, String body) {
-        return CompletableFuture.supplyAsync(() -> cluster.send(cluster.admin, request, body), Thread::startVirtualThread);
+        return CompletableFuture.supplyAsync(
+                () -> cluster.send(cluster.admin, request, body), Thread::startVirtualThread);
     }
 
     private static void deafen(SecuredCluster cluster) {

@@ -152,11 +152,6 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> resumeUser(String name, Optional<Author> by) {
-        return run(() -> change(new Command.ResumeUser(name, by)));
-    }
-
-    @Override
     public CompletableFuture<Void> putMapping(String index, Mapping added) {
         return run(() ->
                 changeMapping(index, added.fields(), held -> new Command.PutMapping(index, added, held.revision())));

@@ -12,7 +12,6 @@ import io.cutline.cluster.state.History;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.LastServed;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
@@ -362,19 +361,6 @@ public sealed interface Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
             return state.withFences(state.fences().thawed(each -> each.id().equals(freeze)));
-        }
-    }
-
-    @Tag(43)
-    record ResumeUser(String name, Optional<Author> by) implements Command {
-        @Override
-        public ClusterState applyTo(ClusterState state) {
-            by.ifPresent(author -> author.in(state).require(Right.ADMIN, Rights.EVERY_INDEX));
-            Map<String, User> users = new TreeMap<>(state.users());
-            if (users.computeIfPresent(name, (_, user) -> user.withSuspended(false)) == null) {
-                throw ErrorCode.BAD_REQUEST.error("no such user [", name, "]");
-            }
-            return state.withUsers(users);
         }
     }
 

@@ -55,6 +55,11 @@ final class Grants {
         confirmedNanos = OptionalLong.of(askedNanos);
     }
 
+    boolean wasLatelyConfirmed(long nowNanos) {
+        return confirmedNanos.isPresent()
+                && !hasPassed(Lease.LENGTH.dividedBy(2), confirmedNanos.getAsLong(), nowNanos);
+    }
+
     void asked(Holder holder, long version, Set<UUID> closed) {
         heard.put(holder, new Heard(version, closed));
     }

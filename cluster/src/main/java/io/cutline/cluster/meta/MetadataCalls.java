@@ -47,11 +47,16 @@ final class MetadataCalls {
 
     record Sync(Stamp held, Witness witness) {}
 
-    /** Says how long each of the caller's {@link Lease}s lasts, from when it sent the poll. */
+    /**
+     * Says how long each of the caller's {@link Lease}s lasts, from when it sent the poll.
+     *
+     * @param mayBeDeposed no quorum has lately confirmed the leader, or it is behind the caller
+     */
     record Answer(
             StateUpdate stateUpdate,
             long leaseMillis,
-            @Added(tag = 3) long writeLeaseMillis) {}
+            @Added(tag = 3) long writeLeaseMillis,
+            @Added(tag = 4) boolean mayBeDeposed) {}
 
     /** A committed version, and the nodes that it concerns if not all. */
     record News(long version, Optional<List<String>> nodes) {}

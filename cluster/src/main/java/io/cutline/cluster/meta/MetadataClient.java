@@ -455,7 +455,7 @@ public final class MetadataClient implements Catalog {
                             lease.extend(askedNanos, Duration.ofMillis(answer.leaseMillis()));
                             writeLease.extend(askedNanos, Duration.ofMillis(answer.writeLeaseMillis()));
                             // It may have been deposed without knowing, so the other voters get their turn.
-                            if (joined.isDone() && answer.leaseMillis() < Lease.LENGTH.toMillis() / 2) {
+                            if (answer.mayBeDeposed()) {
                                 throw ErrorCode.UNAVAILABLE.error("no quorum has lately confirmed the node asked");
                             }
                         },

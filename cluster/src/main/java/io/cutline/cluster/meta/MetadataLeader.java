@@ -110,8 +110,8 @@ final class MetadataLeader {
         long now = scheduler.nanoTime();
         Optional<String> rival = heartbeats.rival(poll.node(), replica.state(), now);
         if (rival.isPresent()) {
-            return CompletableFuture.completedFuture(
-                    new MetadataCalls.Answer(new MetadataCalls.NameTaken(rival.get()), 0, 0));
+            return CompletableFuture.completedFuture(new MetadataCalls.Answer(
+                    new MetadataCalls.NameTaken(rival.get()), 0, 0, !grants.wasLatelyConfirmed(now)));
         }
         heartbeats.heard(poll, now);
         grants.asked(Holder.of(poll.node()), poll.held().version(), poll.closed());
@@ -133,13 +133,13 @@ final class MetadataLeader {
     private MetadataCalls.Answer answerTo(MetadataCalls.Poll poll, long askedNanos) {
         ClusterState state = stateToGive();
         // A replica that leads alone from an old disk is its own quorum, but it is behind its callers.
-        Grants.Grant grant = state.version() < poll.held().version()
-                ? Grants.Grant.NONE
-                : grants.grant(Holder.of(poll.node()), askedNanos, state);
+        boolean behind = state.version() < poll.held().version();
+        Grants.Grant grant = behind ? Grants.Grant.NONE : grants.grant(Holder.of(poll.node()), askedNanos, state);
         return new MetadataCalls.Answer(
                 stateHistory.stateUpdateFor(poll.held(), state),
                 grant.queries().toMillis(),
-                grant.writes().toMillis());
+                grant.writes().toMillis(),
+                behind || !grants.wasLatelyConfirmed(askedNanos));
     }
 
     /** The metadata may have halted while a call was held. A node that stored that state would be a witness against the true history. */

@@ -15,7 +15,7 @@ public record Access(Rights rights, Map<Limit.Resource, Limit> limits) {
         Map<Limit.Resource, Limit> limits = new EnumMap<>(Limit.Resource.class);
         for (String name : user.roles()) {
             Role role = roles.getOrDefault(name, Role.EMPTY);
-            rights = rights.plus(role.rights());
+            rights = role.suspended() ? rights : rights.plus(role.rights());
             role.limits()
                     .forEach((resource, value) -> limits.merge(
                             resource,

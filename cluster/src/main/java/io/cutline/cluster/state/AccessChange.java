@@ -95,7 +95,7 @@ public sealed interface AccessChange {
             Role old = state.roles().getOrDefault(name, Role.EMPTY);
             Map<Limit.Resource, Long> all = new TreeMap<>(old.limits());
             all.putAll(limits);
-            return with(state, name, new Role(rights.orElse(old.rights()), all));
+            return with(state, name, new Role(rights.orElse(old.rights()), all, old.suspended()));
         }
     }
 
@@ -123,7 +123,7 @@ public sealed interface AccessChange {
                         state, name, new User(user.verifier(), changed(user.rights()), user.roles(), user.suspended()));
             }
             Role role = requireRole(state, name);
-            return with(state, name, new Role(changed(role.rights()), role.limits()));
+            return with(state, name, new Role(changed(role.rights()), role.limits(), role.suspended()));
         }
 
         private Rights changed(Rights held) {
@@ -152,6 +152,20 @@ public sealed interface AccessChange {
                                     user.rights(),
                                     Sets.union(user.roles(), Set.of(role)),
                                     user.suspended()));
+        }
+    }
+
+    /** Ends the suspension of a user or a role. No other change does, so they can be put right first. */
+    @Tag(40)
+    record Resume(String name) implements AccessChange {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            User user = state.users().get(name);
+            Role role = state.roles().get(name);
+            Expect.EXISTING.check("user or role", name, user != null || role != null);
+            return user != null
+                    ? with(state, name, user.withSuspended(false))
+                    : with(state, name, role.withSuspended(false));
         }
     }
 

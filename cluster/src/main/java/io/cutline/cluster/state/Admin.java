@@ -60,9 +60,6 @@ public interface Admin {
                 by);
     }
 
-    /** Lets a user whom a loss of metadata suspended log in again. */
-    CompletableFuture<Void> resumeUser(String name, Optional<Author> by);
-
     /** Starts or stops moving every replica off a node. */
     CompletableFuture<Void> drain(String node, boolean draining);
 

@@ -316,11 +316,11 @@ public record ClusterState(
                 lastServed);
     }
 
-    /** For metadata that goes on from here although it may have gone further: it may have revoked any user, and listed any process. */
+    /** For metadata that goes on from here although it may have gone further: it may have revoked any right, and listed any process. */
     public ClusterState afterLossOfMetadata() {
-        Map<String, User> suspended = new TreeMap<>(users);
-        suspended.replaceAll((_, user) -> user.withSuspended(true));
-        return withUsers(suspended).withFences(fences().with(new Fences.Lapsing(Holder.UNKNOWN, version)));
+        return withUsers(Maps.transformValues(users, user -> user.withSuspended(true)))
+                .withRoles(Maps.transformValues(roles, role -> role.withSuspended(true)))
+                .withFences(fences().with(new Fences.Lapsing(Holder.UNKNOWN, version)));
     }
 
     public ClusterState withUsers(Map<String, User> newUsers) {

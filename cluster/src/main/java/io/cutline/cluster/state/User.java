@@ -27,7 +27,7 @@ public record User(
         this(verifier, rights, Set.of(), false);
     }
 
-    public User withSuspended(boolean now) {
+    User withSuspended(boolean now) {
         return new User(verifier, rights, roles, now);
     }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.NodeConfig;
+import io.cutline.cluster.state.Access;
+import io.cutline.cluster.state.AccessChange;
 import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Fences;
@@ -13,6 +15,7 @@ import io.cutline.cluster.state.Holder;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.Role;
 import io.cutline.cluster.state.User;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
@@ -97,6 +100,16 @@ class ForcedActsTest {
         assertThatTheDeletionWaitsForTheLapse();
     }
 
+    /** No later leader would know that it had one. */
+    @Test
+    void aProcessThatIsNotListedAsUpGetsNoLease() {
+        grants.confirmed(0);
+        see(up("b").asDown());
+        assertThat(grants.grant(Holder.of(up("a")), 0, state).writes()).isEqualTo(NodeConfig.WRITE_LEASE);
+        assertThat(List.of(up("b"), at("c", "elsewhere"), up("unlisted")))
+                .allMatch(node -> grants.grant(Holder.of(node), 0, state).equals(Grants.Grant.NONE));
+    }
+
     /** A voter that replays them must agree with one that has checkpointed them. */
     @Test
     void storedEntriesFromBeforeWriteLeasesRecordNone() {
@@ -122,15 +135,33 @@ class ForcedActsTest {
         User admin = new User("secret", Rights.ALL);
         Optional<Author> ana = Optional.of(new Author("ana", "secret"));
         state = state.withUsers(Map.of("ana", admin, "bob", admin)).afterLossOfMetadata();
-        assertThatThrownBy(() -> apply(new Command.ResumeUser("ana", ana))).hasMessageContaining("suspended");
+        assertThatThrownBy(() -> apply(resume("ana", ana))).hasMessageContaining("suspended");
 
         apply(new Command.PutUser("bob", Optional.of("new"), Optional.of(Rights.NONE), Optional.empty()));
-        apply(new Command.ResumeUser("ana", Optional.empty()));
+        apply(resume("ana", Optional.empty()));
         assertThat(state.users().get("ana")).isEqualTo(admin);
         assertThat(state.users().get("bob").suspended()).isTrue();
 
-        apply(new Command.ResumeUser("bob", ana));
+        apply(resume("bob", ana));
         assertThat(state.users().get("bob")).isEqualTo(new User("new", Rights.NONE));
+    }
+
+    /** The lost part may have revoked its rights, and one who is made a member later would get them back. */
+    @Test
+    void soDoTheRightsOfARole() {
+        state = state.withRoles(Map.of("ops", new Role(Rights.ALL, Map.of()))).afterLossOfMetadata();
+        User member = new User("secret", Rights.NONE, Set.of("ops"), false);
+        state = new AccessChange.Grant("ops", Rights.ALL, false).applyTo(state);
+        state = new AccessChange.PutRole("ops", AccessChange.Expect.EXISTING, Optional.empty(), Map.of())
+                .applyTo(state);
+        assertThat(Access.of(member, state.roles()).rights()).isEqualTo(Rights.NONE);
+
+        apply(resume("ops", Optional.empty()));
+        assertThat(Access.of(member, state.roles()).rights()).isEqualTo(Rights.ALL);
+    }
+
+    private static Command resume(String name, Optional<Author> by) {
+        return new Command.ChangeAccess(List.of(new AccessChange.Resume(name)), by);
     }
 
     private void assertThatTheDeletionWaitsForTheLapse() {

@@ -54,19 +54,17 @@ final class AdminCommand {
     @Command(
             name = "accept-metadata-loss",
             description =
-                    "Lets the metadata go on with the voters that are up. Recently created indices may be lost, and every user but the first is suspended.")
+                    "Lets the metadata go on with the voters that are up. Recently created indices may be lost, and every role, and every user but the first, is suspended.")
     void acceptMetadataLoss() throws IOException {
         call("POST", "/_cluster/_accept_metadata_loss");
     }
 
     @Command(
-            name = "resume-user",
+            name = "resume",
             description =
-                    "Lets users whom accept-metadata-loss suspended log in again. First repeat any recent change to them.")
-    void resumeUser(@Parameters(paramLabel = "USER", arity = "1..*") List<String> users) throws IOException {
-        for (String user : users) {
-            call("POST", "/_security/user/" + escape(user) + "/_resume");
-        }
+                    "Ends the suspension of users and roles after a loss of metadata. First repeat any recent change to them.")
+    void resume(@Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) throws IOException {
+        call("POST", "/_security/_resume/" + escape(String.join(",", names)));
     }
 
     @Command(

@@ -2,6 +2,7 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import io.cutline.cluster.state.AccessChange;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
@@ -40,8 +41,8 @@ public final class UserEndpoints {
                 "DELETE",
                 "/_security/user/{name}",
                 request -> make(request, new AccessChange.DeleteUser(request.segment("name"))));
-        router.add("POST", "/_security/user/{name}/_resume", request -> {
-            directory.resume(request.caller(), request.segment("name"));
+        router.add("POST", "/_security/_resume/{names}", request -> {
+            directory.resume(request.caller(), Splitter.on(',').splitToList(request.segment("names")));
             return Reply.acknowledged();
         });
         router.add("GET", "/_security/role", _ -> listRoles());
@@ -61,10 +62,7 @@ public final class UserEndpoints {
     private Reply listUsers() {
         ObjectNode json = Json.object();
         directory.users().all().users().forEach((name, user) -> {
-            ObjectNode entry = json.putObject(name);
-            if (user.suspended()) {
-                entry.put("suspended", true);
-            }
+            ObjectNode entry = entry(json, name, user.suspended());
             user.roles().forEach(withRights(entry, user.rights()).putArray("roles")::add);
         });
         return Reply.of(200, json);
@@ -73,10 +71,16 @@ public final class UserEndpoints {
     private Reply listRoles() {
         ObjectNode json = Json.object();
         directory.users().all().roles().forEach((name, role) -> {
-            ObjectNode limits = withRights(json.putObject(name), role.rights()).putObject("limits");
+            ObjectNode limits = withRights(entry(json, name, role.suspended()), role.rights())
+                    .putObject("limits");
             role.limits().forEach((resource, value) -> limits.put(resource.label(), resource.print(value)));
         });
         return Reply.of(200, json);
+    }
+
+    private static ObjectNode entry(ObjectNode list, String name, boolean suspended) {
+        ObjectNode entry = list.putObject(name);
+        return suspended ? entry.put("suspended", true) : entry;
     }
 
     private static ObjectNode withRights(ObjectNode holder, Rights rights) {

@@ -35,9 +35,15 @@ public record Directory(Users users, Admin admin) implements Accounts {
         }
     }
 
-    public void resume(Caller caller, String user) {
-        requireChangeable(user);
-        admin.resumeUser(user, users.authorOf(caller)).join();
+    /** Ends the suspension of users and roles, all or none. That takes nothing away, so it waits for no node. */
+    public void resume(Caller caller, List<String> names) {
+        names.forEach(this::requireChangeable);
+        admin.changeAccess(
+                        names.stream()
+                                .<AccessChange>map(AccessChange.Resume::new)
+                                .toList(),
+                        users.authorOf(caller))
+                .join();
     }
 
     private void requireChangeable(String name) {
