@@ -89,4 +89,4 @@ Only the last was built. It deleted `Instants`, the reading of parameters by wha
 - The wire's fast text for timestamps knew only UTC.
 - An untyped literal or parameter no longer makes a plan depend on the zone, since it is read at each run. A typed `timestamp '...'` does.
 
-**Evidence.** PostgreSQL's twin tables have `timestamptz` columns, and both get the same text in seven zones. The random joins and the repeated queries, which reach views, run odd seeds in `America/St_Johns`.
+**Evidence.** PostgreSQL's twin tables have `timestamptz` columns, and both get the same text in seven zones. The random joins and the repeated queries, which reach views, run every other query in `America/St_Johns`.

@@ -55,15 +55,15 @@ class SessionsTest {
 
     @Test
     void aCursorKeepsItsCutAndSoDoesATransactionThatRollsBackToASavepoint() throws SQLException {
-        cluster.rest(0).put("/growing", "{}").require();
-        String count = "SELECT count(*) FROM growing";
+        cluster.rest(0).put("/filling", "{}").require();
+        String count = "SELECT count(*) FROM filling";
         try (Connection cursor = cluster.connect(1);
                 Connection repeatable = cluster.connect(1)) {
             first(cursor, "SET cutline.freshness = latest; DECLARE c CURSOR WITH HOLD FOR " + count);
             first(repeatable, "SET cutline.freshness = latest; BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s");
             assertThat(first(repeatable, count)).isEqualTo("0");
             assertThat(first(repeatable, "SELECT 1 / 0")).isEqualTo("22012");
-            cluster.rest(0).put("/growing/_doc/1?refresh=wait_for", "{}").require();
+            cluster.rest(0).put("/filling/_doc/1?refresh=wait_for", "{}").require();
 
             first(repeatable, "ROLLBACK TO s");
             assertThat(first(repeatable, count)).isEqualTo("0");

@@ -37,7 +37,7 @@ class RandomJoinsTest {
             queries.addAll(generate(dice, () -> RandomJoinGraphs.next(dice), QUERIES / 5, postgres));
         }
 
-        List<Comparison> results = twins.compare(queries, seed);
+        List<Comparison> results = twins.compareInTwoZones(queries);
 
         new Report("random joins, seed " + seed + ", " + layout, results)
                 .expect(Verdict.WRONG, 0)

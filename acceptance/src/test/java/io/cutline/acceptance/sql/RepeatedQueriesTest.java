@@ -20,7 +20,7 @@ class RepeatedQueriesTest {
                 List<Query> queries = RandomJoinsTest.run(seed, Layout.ORDINARY, twins);
                 for (int round = 1; round <= ROUNDS; round++) {
                     change(twins, dice);
-                    new Report("repeat " + round + ", seed " + seed, twins.compare(queries, seed))
+                    new Report("repeat " + round + ", seed " + seed, twins.compareInTwoZones(queries))
                             .expect(Comparison.Verdict.WRONG, 0)
                             .expect(Comparison.Verdict.REFUSED, 0);
                 }

@@ -108,9 +108,19 @@ final class Twins implements AutoCloseable {
         return compare(queries, "UTC");
     }
 
-    /** In UTC for an even seed, and for an odd one in a zone that is no whole number of hours from it. */
-    List<Comparison> compare(List<Query> queries, long seed) {
-        return compare(queries, seed % 2 == 0 ? "UTC" : "America/St_Johns");
+    /** Every other query runs in a zone that is no whole number of hours from UTC. */
+    List<Comparison> compareInTwoZones(List<Query> queries) {
+        List<String> zones = List.of("UTC", "America/St_Johns");
+        List<List<Comparison>> halves = IntStream.range(0, 2)
+                .mapToObj(half -> compare(
+                        IntStream.iterate(half, i -> i < queries.size(), i -> i + 2)
+                                .mapToObj(queries::get)
+                                .toList(),
+                        zones.get(half)))
+                .toList();
+        return IntStream.range(0, queries.size())
+                .mapToObj(i -> halves.get(i % 2).get(i / 2))
+                .toList();
     }
 
     List<Comparison> compare(List<Query> queries, String zone) {

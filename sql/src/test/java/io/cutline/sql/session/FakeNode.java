@@ -76,6 +76,10 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
     String explanation = "explanation";
     long bytesOfACursor;
     int rowsBeforeDrop;
+
+    /** If not null, each query gives these. */
+    Batch firstRows;
+
     Runnable whileAcquiring = () -> {};
     Runnable afterAcquiring = () -> {};
     Runnable whileBinding = () -> {};
@@ -259,6 +263,9 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
                         return Optional.of(new Batch(1, List.of(Vector.of(Type.BIGINT, List.of(1L)))));
                     }
                     throw ErrorCode.CUT_UNAVAILABLE.error("no longer has the cut");
+                }
+                if (firstRows != null && given++ == 0) {
+                    return Optional.of(firstRows);
                 }
                 if (!rows.isDone()) {
                     waits.add("rows");

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.wire.Codec;
@@ -42,6 +44,18 @@ class SessionTest {
         session.close();
         assertThat(node.holdsNothing()).isTrue();
         assertThat(node.memory.used()).isZero();
+    }
+
+    @Test
+    void rowsThatACursorGivesBackDoNotHaveTheirEffectsAgain() {
+        node.firstRows = new Batch(1, List.of(Vector.of(Type.TEXT, List.of("first"))));
+        try (Result cursor = session.run("SELECT set_config('app.note', status, false) FROM orders")
+                .next()) {
+            cursor.unread(cursor.next().orElseThrow());
+            run("SET app.note = 'later'");
+            assertThat(cursor.next()).isPresent();
+        }
+        assertThat(run("SHOW app.note")).contains("later");
     }
 
     @Test
