@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /** A subquery fails only for the rows that reach it: each way to fail, behind each kind of guard, wherever it may stand. */
 @ExtendWith(Twins.Shared.class)
 class GuardedSubqueriesTest {
-    private static final String TABLES = """
+    static final String TABLES = """
             CREATE TABLE t (id int, n int, s varchar, big bigint);
             INSERT INTO t VALUES (0, 0, 'none', 1099511627776), (1, 1, '2', 4), (2, 2, '7', 5);
             CREATE TABLE u (id int, v int);
@@ -29,6 +29,9 @@ class GuardedSubqueriesTest {
             "(SELECT count(*) FROM t w WHERE w.id = t.id AND 2 / w.n > 1) > 0",
             "(SELECT w.id FROM u w WHERE w.id >= t.n) = 1",
             "(SELECT 2 / t.n) > 1",
+            "(SELECT count(*) FROM u w WHERE w.v < t.big * t.big) > 0",
+            "t.big * t.big < ANY (SELECT w.v FROM u w)",
+            "t.id IN (SELECT DISTINCT w.id + t.big * t.big FROM u w)",
             "(SELECT count(*) FROM u w WHERE 2 / t.n > 1 AND w.v > t.id) > 0",
             "EXISTS (SELECT FROM u w WHERE w.v = 4 / t.n)",
             "EXISTS (SELECT FROM u w WHERE 2 / t.n > 1)",

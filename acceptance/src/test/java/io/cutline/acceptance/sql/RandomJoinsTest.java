@@ -37,13 +37,23 @@ class RandomJoinsTest {
             queries.addAll(generate(dice, () -> RandomJoinGraphs.next(dice), QUERIES / 5, postgres));
         }
 
-        List<Comparison> results = twins.compareInTwoZones(queries);
+        List<Comparison> results = twins.compareInTwoZones(
+                Stream.concat(queries.stream(), atSecondRun(queries)).toList());
 
         new Report("random joins, seed " + seed + ", " + layout, results)
                 .expect(Verdict.WRONG, 0)
                 .expect(Verdict.REFUSED, 0)
                 .expect(Verdict.SAME_ERROR, 0);
         return queries;
+    }
+
+    /** Some of those that have subqueries, made to run them row by row. */
+    private static Stream<Query> atSecondRun(List<Query> queries) {
+        return queries.stream()
+                .filter(query -> query.sql().contains("(SELECT"))
+                .limit(QUERIES / 5)
+                .map(query ->
+                        Query.of("SELECT * FROM (" + query.sql() + ") whole WHERE " + RowByRowTest.TRUE_AT_SECOND_RUN));
     }
 
     private static List<Query> generate(Dice dice, Supplier<Query> next, int count, Connection postgres) {

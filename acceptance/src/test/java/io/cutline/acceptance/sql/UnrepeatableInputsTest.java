@@ -30,7 +30,17 @@ class UnrepeatableInputsTest {
             "SELECT DISTINCT shop k, round(0, id % 9) v FROM tills WHERE {chosen}",
             "SELECT shop k, min(round(1, id % 9)) v FROM tills WHERE {chosen} GROUP BY shop",
             "SELECT shop k, max(round(delta)) v FROM tills WHERE {chosen} GROUP BY shop",
-            "SELECT shop k, sum(DISTINCT round(1, id % 9)) v FROM tills WHERE {chosen} GROUP BY shop");
+            "SELECT shop k, sum(DISTINCT round(1, id % 9)) v FROM tills WHERE {chosen} GROUP BY shop",
+            "SELECT shop k, price v FROM (SELECT *, row_number() OVER (PARTITION BY shop) r FROM tills WHERE {chosen}) d WHERE r = 1",
+            "SELECT DISTINCT shop k, first_value(id) OVER (PARTITION BY shop) v FROM tills WHERE {chosen}",
+            "SELECT shop k, (array_agg(id))[1] v FROM tills WHERE {chosen} GROUP BY shop",
+            "SELECT k, a[1] v FROM (SELECT DISTINCT shop k, ARRAY[round(1, id % 9)] a FROM tills WHERE {chosen}) d",
+            "SELECT shop k, (min(ARRAY[round(delta)]))[1] v FROM tills WHERE {chosen} GROUP BY shop",
+            "SELECT shop k, sum(price::real) v FROM tills WHERE {chosen} GROUP BY shop",
+            "SELECT shop k, round(delta)::real v FROM tills WHERE {chosen} GROUP BY 1, 2",
+            "SELECT shop k, max(round(delta)::real) v FROM tills WHERE {chosen} GROUP BY shop",
+            "SELECT shop k, stddev(price) v FROM tills WHERE {chosen} GROUP BY shop",
+            "SELECT shop k, corr(price, delta) v FROM tills WHERE {chosen} GROUP BY shop");
 
     private static final List<String> USES = List.of(
             "SELECT count(*) FROM w x JOIN w y ON x.k = y.k AND x.v::text = y.v::text",
@@ -52,7 +62,9 @@ class UnrepeatableInputsTest {
             "WITH w AS ({input}) {use};price / qty > 0",
             "SELECT (WITH w AS ({input}) {use}) FROM bands b;qty = b.low + 1",
             "SELECT (WITH w AS ({input}) {use}) FROM bands b;qty = b.low + 1 AND price / qty > 0",
-            "SELECT (WITH w AS ({input}) {use}) FROM bands b;qty > b.low");
+            "SELECT (WITH w AS ({input}) {use}) FROM bands b;qty > b.low",
+            "SELECT (WITH w AS ({input}) {use}) FROM bands b WHERE " + RowByRowTest.TRUE_AT_SECOND_RUN
+                    + ";qty > b.low");
 
     /** The binder repeats these subqueries, which PostgreSQL runs once. */
     private static final List<String> REPEATED = List.of(

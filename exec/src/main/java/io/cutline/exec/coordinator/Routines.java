@@ -1,5 +1,6 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.Memory;
@@ -20,6 +21,15 @@ import java.util.function.Function;
 
 /** Runs the subqueries of a query that takes them row by row. Each run is planned afresh, with its outer values as constants. */
 final class Routines {
+    /**
+     * Every outer row comes to this node. Most statements that get here have a real error, and over billions of rows would take
+     * hours to meet it again.
+     */
+    private static final long MOST_OUTER_ROWS = 5_000_000;
+
+    /** A run takes about as long as so many rows. */
+    private static final int ROWS_PER_RUN = 50;
+
     private record Held(List<Object> values, HashBuilder rows) {}
 
     private final Engine.Query query;
@@ -27,6 +37,7 @@ final class Routines {
     private final JoinTasks tasks;
     private final Context context;
     private final Map<Integer, Held> held = new HashMap<>();
+    private long outerRows;
     private volatile Execution.Stats stats = Execution.Stats.NONE;
 
     Routines(Engine.Query query, Scans scans, JoinTasks tasks, Context context) {
@@ -43,6 +54,13 @@ final class Routines {
     /** Of the runs that have ended. For any thread. */
     Execution.Stats stats() {
         return stats;
+    }
+
+    private void count(int rows) {
+        outerRows += rows;
+        if (outerRows > MOST_OUTER_ROWS) {
+            throw ErrorCode.TOO_COMPLEX.error("that takes more work than ", MOST_OUTER_ROWS, " rows do");
+        }
     }
 
     /** What one run knows of the queries around it. */
@@ -63,6 +81,11 @@ final class Routines {
 
         ApplyOperator.Subquery subquery(Plan.Apply.Call call) {
             return new ApplyOperator.Subquery() {
+                @Override
+                public void countOuterRows(int rows) {
+                    count(rows);
+                }
+
                 @Override
                 public void runForOne(List<Object> values, Sink out) {
                     Map<Integer, Object> row = new HashMap<>();
@@ -106,6 +129,7 @@ final class Routines {
         /** It leaves nothing behind but its statistics, since there may be millions of runs. */
         private void run(int routine, Sink out) {
             context.checkpoint().run();
+            count(ROWS_PER_RUN);
             Plan plan = ((Plan.With) query.plan()).routines().get(routine);
             Memory memory = context.memory().part();
             Scans own = scans.apart(memory);

@@ -24,8 +24,11 @@ import java.util.stream.IntStream;
 public final class ApplyOperator implements Sink {
     private static final int MOST_ROWS_AT_ONCE = 1 << 16;
 
-    /** One of these is the plan's {@code forOne}, and the other its {@code forMany}. Both finish the sink. */
+    /** Its runs finish their sinks. */
     public interface Subquery {
+        /** Throws if the query has now had too many. */
+        void countOuterRows(int rows);
+
         void runForOne(List<Object> values, Sink out);
 
         void runForMany(Batch given, Sink out);
@@ -56,6 +59,7 @@ public final class ApplyOperator implements Sink {
     /** Each round takes as many rows as all before it, so a LIMIT above wastes at most half of the work. */
     @Override
     public boolean accept(Batch rows) {
+        subquery.countOuterRows(rows.rows());
         waiting.add(rows);
         waitingRows += rows.rows();
         // The rows are copied once, and their values again.

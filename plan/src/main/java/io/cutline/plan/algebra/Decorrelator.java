@@ -91,7 +91,8 @@ final class Decorrelator {
         return loosened.getOrDefault(node, node);
     }
 
-    private Optional<Opened> lift(Node node) {
+    /** Empty if it would take a {@link Domain}. */
+    Optional<Opened> lift(Node node) {
         if (!isCorrelated(node)) {
             return Optional.of(new Opened(node, List.of()));
         } else if (!node.isRepeatable() && !unrepeatable.add(node)) {

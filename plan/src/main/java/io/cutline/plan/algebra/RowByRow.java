@@ -4,6 +4,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Apply.Kind;
@@ -47,6 +48,28 @@ final class RowByRow {
                         new Decorrelator(workspace, outer).open(right).joinedTo(Plan.Join.Kind.INNER, outer),
                         right.columns()),
                 right.columns());
+    }
+
+    /** As in PostgreSQL, the subqueries of a condition that read only the left side of a lateral join are tested before its right side runs. */
+    Node filter(Node rows, Expr condition) {
+        Node below = rows instanceof Node.Filter filter ? filter.input() : rows;
+        List<Ref> results = switch (below) {
+            case Node.Expand expand -> expand.results();
+            case Node.Apply apply when apply.call().kind() != Kind.VALUE -> apply.results();
+            default -> List.of();
+        };
+        List<Expr> conjuncts = Exprs.conjuncts(condition);
+        List<Expr> early = conjuncts.stream()
+                .filter(workspace::hasSubquery)
+                .takeWhile(each -> !workspace.reads(List.of(each)).intersects(Terms.variables(results)))
+                .toList();
+        if (results.isEmpty() || early.isEmpty()) {
+            return Unnester.filterAbove(workspace, rows, condition);
+        }
+        Node joined = below.withInputs(left -> filter(left, Exprs.and(early)));
+        workspace.lateralOrder(below).ifPresent(keys -> workspace.noteLateralOrder(joined, keys));
+        Node same = rows instanceof Node.Filter ? rows.withInputs(_ -> joined) : joined;
+        return Unnester.filterAbove(workspace, same, Exprs.and(Lists.filter(conjuncts, each -> !early.contains(each))));
     }
 
     private Node.Apply apply(

@@ -25,7 +25,7 @@ public enum SubqueryRisk {
             case Node.Aggregate aggregate -> aggregate.calls().stream().anyMatch(SubqueryRisk::canOverflow);
             case Node.Values values ->
                 values.rows().stream().flatMap(List::stream).anyMatch(Exprs::canFail);
-            case Node.Window _ -> true;
+            case Node.Window _, Node.Apply _, Node.Held _ -> true;
             default -> node.expressions().stream().anyMatch(Exprs::canFail);
         };
     }

@@ -52,6 +52,12 @@ public final class Unnester {
 
     /** The rows for which a condition is true. They may gain columns. */
     public static Node filter(Workspace workspace, Node rows, Expr condition) {
+        return workspace.isRowByRow()
+                ? new RowByRow(workspace).filter(rows, condition)
+                : filterAbove(workspace, rows, condition);
+    }
+
+    static Node filterAbove(Workspace workspace, Node rows, Expr condition) {
         SubqueryKeys keys = new SubqueryKeys(workspace, List.of(rows), condition);
         List<Expr> conjuncts = Exprs.conjuncts(keys.condition());
         List<Expr> plain = Lists.filter(conjuncts, conjunct -> !workspace.hasSubquery(conjunct));
@@ -210,15 +216,16 @@ public final class Unnester {
     }
 
     private void keepIf(Expr condition, boolean wanted, boolean crowded) {
-        if (workspace.isRowByRow()) {
-            Expr value = value(condition);
-            node = new Node.Filter(node, value);
-            return;
-        } else if (condition instanceof Expr.Call call && call.op() == Op.NOT) {
+        if (condition instanceof Expr.Call call && call.op() == Op.NOT) {
             keepIf(call.arg(0), !wanted, crowded);
             return;
         }
         Kind kind = wanted ? Kind.SEMI : Kind.ANTI;
+        if (workspace.isRowByRow()) {
+            harmlessJoin(condition, wanted)
+                    .ifPresentOrElse(rows -> node = rows.joinedTo(kind, node), () -> filterByValue(condition, wanted));
+            return;
+        }
         switch (workspace.subquery(condition).orElse(null)) {
             case Subquery.Exists(Node rows) ->
                 node = open(gated(presence(rows))).joinedTo(kind, node);
@@ -236,11 +243,26 @@ public final class Unnester {
                     keepIf(mightMatch(rows, any), false, false);
                 }
             }
-            case null, default -> {
-                Expr value = value(wanted ? unknownAsFalse(condition) : condition);
-                node = new Node.Filter(node, wanted ? value : Exprs.not(value));
-            }
+            case null, default -> filterByValue(wanted ? unknownAsFalse(condition) : condition, wanted);
         }
+    }
+
+    private void filterByValue(Expr condition, boolean wanted) {
+        Expr value = value(condition);
+        node = new Node.Filter(node, wanted ? value : Exprs.not(value));
+    }
+
+    /** An EXISTS or an IN that cannot fail, and needs no copy of the outer rows. As a join its keys still reach their scan. */
+    private Optional<Opened> harmlessJoin(Expr condition, boolean wanted) {
+        Optional<Node> matches = switch (workspace.subquery(condition).orElse(null)) {
+            case Subquery.Exists(Node rows) -> Optional.of(presence(rows));
+            case Subquery.Any any
+            when wanted && any.comparisons().stream().noneMatch(workspace::hasSubquery) ->
+                Optional.of(any.rows().where(any.comparisons()));
+            case null, default -> Optional.empty();
+        };
+        return matches.filter(rows -> SubqueryRisk.of(List.of(rows)) == SubqueryRisk.EARLY)
+                .flatMap(new Decorrelator(workspace, node)::lift);
     }
 
     /** Where only truth counts, an IN need not find out whether it is false or NULL, which takes two more subqueries. */

@@ -154,15 +154,6 @@ final class Conditions {
         return Optional.empty();
     }
 
-    /** Whether it might tell equal values of a column apart, such as 1.0 and 1.00. A comparison of the bare column cannot. */
-    static boolean seesSpellings(Expr condition) {
-        if (!(condition instanceof Expr.Call(Op op, var _, List<Expr> args))) {
-            return condition instanceof Expr.Ref && condition.type().hasSpellings();
-        }
-        boolean compares = op.isComparison() || op == Op.IN || op == Op.IS_NULL || op == Op.IS_NOT_NULL;
-        return args.stream().anyMatch(arg -> !(compares && arg instanceof Expr.Ref) && seesSpellings(arg));
-    }
-
     static boolean readsOnly(Expr expr, BitSet columns) {
         BitSet read = Exprs.columns(expr);
         return !read.isEmpty() && read.stream().allMatch(columns::get);

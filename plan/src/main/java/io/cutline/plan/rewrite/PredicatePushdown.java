@@ -353,7 +353,7 @@ final class PredicatePushdown {
     private Planned window(Node.Window window, List<Expr> conditions) {
         BitSet varying = Terms.variables(window.columns());
         varying.andNot(Terms.variables(window.partition()));
-        Predicate<Expr> stays = condition -> Terms.reads(condition, varying) || Conditions.seesSpellings(condition);
+        Predicate<Expr> stays = condition -> Terms.reads(condition, varying);
         Planned input = plan(window.input(), Lists.filter(conditions, stays.negate()));
         Plan plan = new Plan.Window(
                 input.plan(),

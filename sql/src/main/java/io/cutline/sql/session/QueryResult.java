@@ -72,6 +72,7 @@ final class QueryResult implements Result {
     private Run run;
     private final Rerun rerun;
     private boolean passedOverCut;
+    private Optional<CutlineException> firstFailure = Optional.empty();
     private boolean answering;
     private boolean closed;
     private boolean complete;
@@ -188,23 +189,37 @@ final class QueryResult implements Result {
             try {
                 return run.execution().next();
             } catch (CutlineException e) {
-                run = (answering ? Optional.<Run>empty() : runAfter(e.code())).orElseThrow(() -> e);
+                run = (answering ? Optional.<Run>empty() : runAfter(e)).orElseThrow(() -> reported(e));
                 watch.onCancel(run::cancel);
             }
         }
     }
 
-    private Optional<Run> runAfter(ErrorCode failure) {
-        if (failure.isAboutValues()) {
+    private Optional<Run> runAfter(CutlineException failure) {
+        firstFailure = Optional.of(failure).filter(e -> e.code().isAboutValues());
+        if (firstFailure.isPresent()) {
             // A subquery that is joined is computed for more rows than reach it.
             return run.again();
         }
         // The shards may have dropped the cut while this node was paused or cut off, and so could not lease it.
         Optional<Run> atNewerCut =
-                failure == ErrorCode.CUT_UNAVAILABLE && !passedOverCut ? rerun.start(true) : Optional.empty();
+                failure.code() == ErrorCode.CUT_UNAVAILABLE && !passedOverCut ? rerun.start(true) : Optional.empty();
         passedOverCut = true;
         atNewerCut.ifPresent(_ -> run.close());
         return atNewerCut;
+    }
+
+    /** If the second run meets a limit, the error of the first stands. */
+    private CutlineException reported(CutlineException failure) {
+        return firstFailure
+                .filter(_ -> failure.code() == ErrorCode.TOO_COMPLEX || failure.code() == ErrorCode.OUT_OF_MEMORY)
+                .map(first -> first.code()
+                        .error(
+                                first.getMessage(),
+                                " (subqueries were not checked row by row: ",
+                                failure.getMessage(),
+                                ")"))
+                .orElse(failure);
     }
 
     long heldBytes() {
