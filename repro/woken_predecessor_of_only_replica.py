@@ -1,4 +1,4 @@
-"""A 2xx write is never lost. Node n3 holds a shard without replicas, and hangs. A new machine takes its name, with a copy of its disk. Then the old
+"""A 2xx write is never lost. Node n3 holds a shard without replicas, and hangs. A new machine takes its name, with a copy of its disk, and an operator goes on with that. Then the old
 one wakes. Both lead the shard, and what the old one acknowledges is lost. With `cut-off` it wakes where it can reach nobody. Needs gcc."""
 import sys
 from links import *
@@ -14,7 +14,11 @@ with Nodes(seeds=(0, 1, 2)) as c:
     c.signal(3, "STOP"); time.sleep(4)
     shutil.copytree(c.nodes[3]["data"], f"{c.dir}/copy")
     c.env["CUTLINE_JAVA_OPTS"] = "-Dlink=--name=n4 " + c.env.get("CUTLINE_JAVA_OPTS", "")     # tells the relay which machine this is
-    new = c.launch("n3", "copy"); c.listening(new); c.green()
+    new = c.launch("n3", "copy"); c.listening(new)
+    while "accept-data-loss" not in str(c.call(0, "GET", "/_cluster/health")[1]["problems"]): time.sleep(.2)
+    accepted = c.call(0, "POST", "/t/_accept_data_loss", timeout=120)
+    if accepted[0] != 200: print("could not stage:", brief(accepted)); sys.exit(2)
+    c.green()
     say("n3 hung, and its replacement leads its shard")
     if "cut-off" in sys.argv: links.split([3], [0, 1, 2, new])
     saved = []

@@ -6,9 +6,7 @@ import static io.cutline.cluster.TestCluster.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.state.Health;
-import io.cutline.cluster.state.IndexSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,8 +25,7 @@ class OnlyVoterTest {
 
     /** Only its thread for the metadata hangs, which is as if it woke with a write waiting, and came to that first. */
     @Test
-    void aNodeThatWasReplacedByACopyOfItsDiskAcknowledgesNothing() throws IOException {
-        CompletableFuture<Void> woken = new CompletableFuture<>();
+    void aNodeThatWasReplacedByACopyOfItsDiskAcknowledgesNothingOnceThatOpens() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
             cluster.awaitGreen();
             cluster.createIndex("a", 4, 0);
@@ -40,19 +37,16 @@ class OnlyVoterTest {
             Path copy = cluster.copyDisk(3);
             cluster.start(3).awaitGreen();
             ClusterNode predecessor = cluster.node(3);
-            try {
-                ((MetadataClient) predecessor.catalog()).listen(_ -> woken.join());
-                cluster.admin().createIndex("news", IndexSettings.DEFAULT, TestCluster.MAPPING);
-                eventually().until(() -> !cluster.state().isUp("n3"));
+            try (TestCluster.Deafness _ = cluster.deafen(3)) {
                 assertThat(cluster.startAs(4, "n3", copy).joined()).succeedsWithin(PATIENCE);
+                cluster.admin().acceptDataLoss("a").join();
+                assertThat(predecessor.catalog().holdsWriteLease()).isFalse();
 
                 CompletableFuture<Void> write = CompletableFuture.runAsync(
                         () -> cluster.write(predecessor, "a", 40), Thread::startVirtualThread);
                 throughout().until(() -> !write.isDone() || write.isCompletedExceptionally());
-            } finally {
-                woken.complete(null);
             }
-            eventually().until(() -> !predecessor.catalog().holdsWriteLease());
+            throughout().until(() -> !predecessor.catalog().holdsWriteLease());
         }
     }
 

@@ -6,6 +6,7 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Fences;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.LastServed;
 import io.cutline.core.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 
 /**
  * The first half of an accepted loss that gives up replicas. Their groups are frozen, and then each process that may hold one of them
@@ -52,10 +54,13 @@ final class Freezing implements AutoCloseable {
     }
 
     private static List<GroupInfo> groupsToFreeze(Command.AcceptLoss loss, ClusterState state) {
-        return loss.changes().stream()
+        Stream<GroupInfo> losingVoters = loss.changes().stream()
                 .filter(change -> !keepsEveryVoter(change, state))
-                .map(GroupChange::from)
-                .toList();
+                .map(GroupChange::from);
+        // The next epoch lets a copy open, even if it was the original that answered the survey.
+        Stream<GroupInfo> copied = state.requireIndex(loss.index()).groups().stream()
+                .filter(group -> LastServed.byLeasedPredecessor(state, group));
+        return Stream.concat(losingVoters, copied).distinct().toList();
     }
 
     /** A node that goes on may have a predecessor, which does not. */

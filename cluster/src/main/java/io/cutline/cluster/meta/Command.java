@@ -180,7 +180,10 @@ public sealed interface Command {
             if (absent.stream().anyMatch(state::isUp)) {
                 throw ErrorCode.VERSION_CONFLICT.error("one of nodes ", absent, " has returned meanwhile: look again");
             }
-            if (freeze.filter(id -> !state.fences().hasFreeze(id)).isPresent()) {
+            if (freeze.filter(id -> !state.fences().hasFreeze(id)).isPresent()
+                    || old.groups().stream()
+                            .anyMatch(group -> LastServed.byLeasedPredecessor(state, group)
+                                    && (freeze.isEmpty() || !state.fences().isFrozen(group.id())))) {
                 throw ErrorCode.VERSION_CONFLICT.error(
                         "index [", index, "] may have taken writes meanwhile: look again");
             }

@@ -57,6 +57,10 @@ final class Lease {
         served.forEach(waiter -> waiter.complete(null));
     }
 
+    synchronized void giveBack() {
+        grant = new Grant(scheduler.nanoTime(), 0);
+    }
+
     /** Whether so much of it has gone that the usual renewals must have stopped. */
     boolean isRunningOut() {
         return nanosLeftOf(grant) < LENGTH.toNanos() * 6 / 10;

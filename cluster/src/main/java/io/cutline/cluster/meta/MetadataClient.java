@@ -489,6 +489,8 @@ public final class MetadataClient implements Catalog {
             case MetadataCalls.Patched(MetadataCalls.Stamp stamp, byte[] bytes) ->
                 storeAndAdopt(stamp, Codec.of(StateDelta.class).decode(bytes).applyTo(base.state()));
             case MetadataCalls.NameTaken(String address) -> {
+                // Nothing is unsafe without this, but a copy of the disk that an operator goes on with then lacks less.
+                writeLease.giveBack();
                 if (nameRefusals > MAX_NAME_REFUSALS) {
                     refused.complete("another node named " + self.name() + " is running at " + address);
                 }

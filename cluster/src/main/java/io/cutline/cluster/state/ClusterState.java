@@ -177,7 +177,7 @@ public record ClusterState(
                         .isEmpty();
     }
 
-    private boolean hasLeasedPredecessor(String node) {
+    boolean hasLeasedPredecessor(String node) {
         return nodes.containsKey(node)
                 && lapsing()
                         .anyMatch(holder -> holder.node().equals(node) && !holder.equals(Holder.of(nodes.get(node))));

@@ -32,6 +32,12 @@ public record LastServed(UUID group, String node, String address, int epoch, Opt
                 .findAny();
     }
 
+    /** Whether the process that last served this group has lost its name to another, and may still have its write lease. */
+    public static boolean byLeasedPredecessor(ClusterState state, GroupInfo group) {
+        return state.lastServed().stream()
+                .anyMatch(note -> note.group.equals(group.id()) && state.hasLeasedPredecessor(note.node));
+    }
+
     /** A note for each group that has none, and may have this node as its only voter. A cluster of one has no other disk to keep them. */
     public static List<LastServed> missingFor(NodeInfo node, ClusterState state) {
         List<LastServed> notes = new ArrayList<>();

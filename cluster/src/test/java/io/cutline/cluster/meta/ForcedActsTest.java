@@ -14,6 +14,7 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Holder;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.LastServed;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.cluster.state.Role;
 import io.cutline.cluster.state.User;
@@ -98,6 +99,21 @@ class ForcedActsTest {
         apply(new Command.DeleteIndex("t"));
         present.forEach(this::hasClosed);
         assertThatTheDeletionWaitsForTheLapse();
+    }
+
+    /** It was sent while all was well, so it changes no group. But the next epoch would let the copy open. */
+    @Test
+    void aLateLossWithoutAFreezeIsRefusedWhileTheOriginalOfAnOnlyReplicaMayServe() {
+        state = state.withIndex(INDEX.withGroups(List.of(GROUP.settledOn(List.of("a")))));
+        ClusterState before = state;
+        see(at("a", "elsewhere"));
+        state = state.withLastServed(LastServed.between(before, state));
+        Command late = new Command.AcceptLoss("t", List.of(), List.of());
+        assertThatThrownBy(() -> apply(late)).hasMessageContaining("may have taken writes");
+
+        apply(new Command.EndLeases(state.fences().lapsing()));
+        apply(late);
+        assertThat(state.requireIndex("t").epoch()).isEqualTo(1);
     }
 
     /** No later leader would know that it had one. */
