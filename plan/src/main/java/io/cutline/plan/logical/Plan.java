@@ -7,6 +7,7 @@ import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.WindowCall;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.Optional;
@@ -126,9 +127,13 @@ public sealed interface Plan {
      * @param routines what {@link Apply} and {@link Held} refer to, and may run many times. Only the outermost has any
      */
     @Tag(8)
-    record With(List<Plan> subqueries, List<Plan> shared, List<Plan> routines, Plan body) implements Plan {
+    record With(
+            List<Plan> subqueries,
+            List<Plan> shared,
+            Plan body,
+            @Added(tag = 0) List<Plan> routines) implements Plan {
         public With(List<Plan> subqueries, List<Plan> shared, Plan body) {
-            this(subqueries, shared, List.of(), body);
+            this(subqueries, shared, body, List.of());
         }
 
         @Override

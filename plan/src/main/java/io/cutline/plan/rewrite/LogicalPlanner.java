@@ -56,7 +56,7 @@ public final class LogicalPlanner {
             }
             return subqueries.isEmpty() && shared.isEmpty() && itsRoutines.isEmpty()
                     ? trimmedBody
-                    : new Plan.With(subqueries, shared, itsRoutines, trimmedBody);
+                    : new Plan.With(subqueries, shared, trimmedBody, itsRoutines);
         }
 
         @Override
