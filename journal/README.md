@@ -136,7 +136,7 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 - 11: [A field that the metadata forgot read as garbage when it was added again](bug-11-forgotten-field.md)
 - 12: [Parts of a request were dropped in silence](bug-12-request-parts-dropped.md)
 - 13: [SQL that differed from PostgreSQL in silence](bug-13-sql-differs-from-postgres.md)
-- 14: [Guarded subqueries failed for rows that never reached them](bug-14-guarded-subqueries.md)
+- 14: [Guarded subqueries failed for rows that never reached them](bug-14-guarded-subqueries.md), and [a second run in place of more guards](second-runs.md)
 - 15a: [Two accepted losses of the metadata gave the same cut ids](bug-15a-two-losses-of-metadata.md)
 - 15b: [A suspended machine's cuts and lease did not age](bug-15b-suspended-machine.md)
 - 15c: [`refresh=wait_for` gave up in silence](bug-15c-refresh-gives-up-in-silence.md)

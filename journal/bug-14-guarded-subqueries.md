@@ -1,6 +1,6 @@
 # Guarded subqueries failed for rows that never reached them
 
-Found by the outside check of f5f98ea.
+Found by the outside check of f5f98ea. What is listed as left below was closed later, by [a second run](second-runs.md).
 
 **How it showed.** `CASE WHEN n <> 0 THEN (SELECT … / n) END` and its relatives raised a division by zero or a bad cast in six settings where
 PostgreSQL gives rows: `repro/guarded_subquery_raises_error.py`.
