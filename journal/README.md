@@ -26,7 +26,8 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [More replicas, as learners](learners.md)
 - [Splitting a group](splitting-groups.md). *Built, and left out.*
 - [Forming a cluster](forming-a-cluster.md)
-- [Deleting an index](deleting-an-index.md)
+- [Deleting an index](deleting-an-index.md). *Partly reversed: writes too came to need a lease.*
+- [A lease on writes, which every forced act waits out](write-lease.md)
 - [Files that rot while a node runs](rotting-files.md)
 - [Stopping and starting with many shard copies](many-copies.md). *Partly reversed: checkpoints were then paced in [recovery-under-load](recovery-under-load.md).*
 - [Recovery under load](recovery-under-load.md)

@@ -1,5 +1,7 @@
 # A replaced node that wakes voted beside its replacement
 
+*The [write lease](write-lease.md) has since replaced the name claim, whose code is in ba9da66c.*
+
 Found by the outside check of f5f98ea.
 
 **How it showed.** A node hung, and a new machine took its name. The old one woke during a partition, beside one of the two other
@@ -36,7 +38,7 @@ replacement hold back, since it looks like the same disk at a new address. Two p
 - *A removed voter's seat was forgotten.* A leader told only of its present voters. A follower whose log still named the replaced node lost that seat with the next heartbeat,
   and then made a second majority with the predecessor, on real Ratis. Seats now stay, also those of learners. `PredecessorTest.itMakesNoMajorityWithAVoterThatMissedItsRemoval` failed before.
 - *A group with one voter.* With its replacement on a copy of the disk, the woken node acknowledged 7 writes of 7 in a healthy network, and all were lost
-  (`repro/woken_predecessor_of_only_replica.py`). Now a node that has stalled for 2.5 s doubts its [`NameClaim`](../cluster/src/main/java/io/cutline/cluster/meta/NameClaim.java). An only
+  (`repro/woken_predecessor_of_only_replica.py`). Now a node that has stalled for 2.5 s doubts its `NameClaim`. An only
   voter holds its answers until a leader of the metadata, confirmed since, has let it have its name, and gives none while the name is taken. The script then had none acknowledged.
   `OnlyVoterTest.aNodeThatWasReplaced…` fails without it. After such a stall those answers wait for a poll or two, or some 4 to 5 s if the metadata is away.
 

@@ -1,5 +1,7 @@
 # Cut-off nodes take writes to an index whose deletion was forced
 
+*The [write lease](write-lease.md) has since closed this, and replaced forced deletions.*
+
 Found by the outside check of f5f98ea.
 
 **How it showed.** We cut off two of five processes, which held two of a shard's three replicas. `DELETE` answered 503 and named them. After

@@ -1,5 +1,7 @@
 # A deleted user read and wrote on a cut-off node, with no time limit
 
+*The [write lease](write-lease.md) has since closed what this left.*
+
 Found by the outside check of f5f98ea.
 
 **How it showed.** `repro/deleted_user_keeps_rights_on_cut_off_node.py`: 30 s after its deletion was acknowledged, a user read and wrote

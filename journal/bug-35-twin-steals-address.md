@@ -17,4 +17,4 @@ Reaching the wrong process is [safe](bug-02-woken-predecessor.md), so this is on
 **The cost.** A node that has moved is reached one greeting later: up to 1 s, if its old address is silent.
 
 **Attacked.** Someone who had not written the fix took up what it had left: a twin that asked a newly elected leader first was given the name, and the real node would have exited. A new leader now
-counts each node that is listed as up as heard at its election (`NameClaimTest.aNewLeaderKeepsAName…`, which failed before). So nodes that all restart at new addresses join up to 3 s later.
+counts each node that is listed as up as heard at its election (`HeartbeatsTest.aNewLeaderKeepsAName…`, which failed before). So nodes that all restart at new addresses join up to 3 s later.

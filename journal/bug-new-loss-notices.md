@@ -1,5 +1,7 @@
 # A node that was given up woke and acknowledged writes
 
+*The [write lease](write-lease.md) has since replaced the notices, whose code is in ba9da66c, and closed what they left.*
+
 **How it showed.** The testers of [the fix for late overrides](bug-new-late-force.md#left-open) found two cases. In both, a hung node woke while the metadata had no leader, and 18 of the 47 writes that it then acknowledged were set aside.
 - `repro/stuck_accept_data_loss_empties_returned_index.py`. The command's entry waited in a leader without a majority, and was applied later.
 - `repro/given_up_node_acknowledges_writes.py`. The command had answered 200.
@@ -9,7 +11,7 @@ Two voters of three that wake together did the same: 23 of 82 on bcb5404 (`repro
 **The cause.** The node could learn of the override only from the metadata, though the nodes beside it had taken part in the command.
 
 **The fix.** Before the command sends its entry, it leaves a notice with every node that answered its survey: which nodes it gives up, in which groups, and at which version they were listed as down. Each keeps it in `given-up` in its data folder
-([`LossNotices`](../cluster/src/main/java/io/cutline/cluster/recovery/LossNotices.java)). The absent nodes are sent it too.
+(`LossNotices`). The absent nodes are sent it too.
 
 A node that finds it has stalled for 2 s asks up to 16 peers, and holds its groups' answers until they have replied, for 2 s at most. If there is a notice, it answers no write or `GET` for those groups until a later state lists it as up.
 That state comes after the entry in the log, and shows it, or comes before it, and then the entry is refused. So each answer is also checked against the state, since a replica closes only a moment after the news.

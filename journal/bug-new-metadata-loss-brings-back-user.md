@@ -1,6 +1,6 @@
 # `accept-metadata-loss` can bring back a deleted user
 
-This is open.
+*This has since been closed in the way that is rejected below: [users fail closed](write-lease.md#users-fail-closed).*
 
 **How it shows.** A tester of the operator's tools found it (`repro/metadata_loss_brings_back_deleted_user.py`). A user is deleted while one of three nodes is down. The other two are then lost, and the override goes on with the third.
 The user can log in and write again. By reading, an old password or right returns in the same way. No document said so.
