@@ -86,7 +86,9 @@ class BulkEndpointTest {
 
     @Test
     void anAliasSharesTheRoomOfItsIndex() {
-        known = ClusterState.EMPTY.withIndex(FLOODED.withAliases(Map.of("live", false), 1));
+        // Not open, so that an item that finds room is answered at once.
+        var index = new IndexInfo("flooded", FLOODED.uuid(), 0, false, FLOODED.settings(), Mapping.EMPTY, List.of());
+        known = ClusterState.EMPTY.withIndex(index.withAliases(Map.of("live", false), 1));
         assertThatThrownBy(() -> statuses(items("live", 500) + items("flooded", 10)))
                 .hasMessageContaining("faster");
     }
