@@ -180,6 +180,10 @@ class OpenSearchConventionsTest {
         assertThat(put("/live/_doc/three", "{}").require().get("_index").asText())
                 .isEqualTo("v1");
         rest.delete("/v1").require();
+        put("/v2/_alias/live", "{'is_write_index': false}").require();
+        assertThat(put("/live/_doc/four", "{}").status()).isEqualTo(400);
+        assertThat(rest.get("/live/_alias").require().at("/v2/aliases/live/is_write_index"))
+                .hasToString("false");
         assertThat(rows("SELECT _id FROM live")).isEqualTo("[['two']]");
     }
 

@@ -114,12 +114,7 @@ public final class Documents {
 
     /** The index that takes the writes to a name or an alias, as far as this node knows. Never waits or fails. */
     public String likelyTarget(String name) {
-        List<IndexInfo> named = context.catalog().state().named(name);
-        return named.stream()
-                .filter(index -> named.size() == 1 || index.aliases().get(name))
-                .map(IndexInfo::name)
-                .findFirst()
-                .orElse(name);
+        return context.catalog().state().writeIndexOf(name).map(IndexInfo::name).orElse(name);
     }
 
     private WriteWindow.Backlog backlog() {

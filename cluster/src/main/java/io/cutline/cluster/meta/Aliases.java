@@ -35,16 +35,16 @@ final class Aliases {
         if (state.indices().values().stream().anyMatch(each -> each.aliases().containsKey(index.name()))) {
             throw ErrorCode.BAD_INDEX_NAME.error("Invalid index name [", index.name(), "], already exists as alias");
         }
-        index.aliases().forEach((alias, forWrites) -> {
+        index.aliases().forEach((alias, writes) -> {
             IndexRules.checkName(alias);
             state.requireNoDeletion(alias);
             if (state.index(alias).isPresent()) {
                 throw ErrorCode.BAD_INDEX_NAME.error(
                         "Invalid alias name [", alias, "], an alias must not have the name of an index");
             }
-            if (forWrites
+            if (writes == AliasWrites.ALWAYS
                     && state.named(alias).stream()
-                                    .filter(each -> each.aliases().get(alias))
+                                    .filter(each -> each.aliases().get(alias) == AliasWrites.ALWAYS)
                                     .count()
                             > 1) {
                 throw ErrorCode.BAD_REQUEST.error("alias [", alias, "] would have more than one write index");

@@ -110,20 +110,30 @@ public record ClusterState(
                         .toList();
     }
 
-    /** The one index that a name or an alias stands for. An alias of several fails with BAD_REQUEST, unless one takes its writes and that will do. */
+    /** The one index that a name or an alias stands for. Fails with BAD_REQUEST if an alias has no such one. */
     public Optional<IndexInfo> resolve(String name, boolean forWrites) {
         List<IndexInfo> named = named(name);
-        if (named.size() <= 1) {
-            return named.stream().findFirst();
+        if (forWrites && !named.isEmpty()) {
+            return Optional.of(writeIndexOf(name)
+                    .orElseThrow(() -> ErrorCode.BAD_REQUEST.error(
+                            "no index takes the writes to alias [", name, "]: give one is_write_index")));
         }
-        return Optional.of(named.stream()
-                .filter(index -> forWrites && index.aliases().get(name))
-                .findFirst()
-                .orElseThrow(() -> ErrorCode.BAD_REQUEST.error(
-                        "alias [",
-                        name,
-                        "] has more than one index",
-                        forWrites ? ", and none has is_write_index" : "")));
+        if (named.size() > 1) {
+            throw ErrorCode.BAD_REQUEST.error("alias [", name, "] has more than one index");
+        }
+        return named.stream().findFirst();
+    }
+
+    /** The index that takes the writes to a name or an alias, if any does. */
+    public Optional<IndexInfo> writeIndexOf(String name) {
+        List<IndexInfo> named = named(name);
+        return named.stream()
+                .filter(index -> switch (index.aliases().getOrDefault(name, AliasWrites.ALWAYS)) {
+                    case ALWAYS -> true;
+                    case IF_ALONE -> named.size() == 1;
+                    case NEVER -> false;
+                })
+                .findFirst();
     }
 
     /** Empty for a node that names none, or is not listed. */

@@ -18,7 +18,7 @@ import org.apache.lucene.util.StringHelper;
  * @param uuid new each time that the name is created
  * @param epoch rises when an operator accepts a loss of writes, after which sequence numbers may be used again
  * @param open false until every group has elected a leader. Only an open index takes writes
- * @param aliases its other names, each with whether this index takes the writes to it even if other indices share it
+ * @param aliases its other names
  * @param aliasedIn the version of the metadata in which one of those last changed, here or on another index
  * @param lostWrites whether it is known to have lost writes in this epoch, and so serves nothing
  */
@@ -30,7 +30,7 @@ public record IndexInfo(
         IndexSettings settings,
         Mapping mapping,
         List<GroupInfo> groups,
-        @Added(tag = 1) Map<String, Boolean> aliases,
+        @Added(tag = 1) Map<String, AliasWrites> aliases,
         @Added(tag = 2) long aliasedIn,
         @Added(tag = 10) boolean lostWrites) {
     public static final int MAX_ALIASES = 1000;
@@ -103,7 +103,7 @@ public record IndexInfo(
         return new IndexInfo(name, uuid, later, open, settings, mapping, groups, aliases, aliasedIn, false);
     }
 
-    public IndexInfo withAliases(Map<String, Boolean> changed, long version) {
+    public IndexInfo withAliases(Map<String, AliasWrites> changed, long version) {
         return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, changed, version, lostWrites);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.AccessChange;
 import io.cutline.cluster.state.AliasChange;
+import io.cutline.cluster.state.AliasWrites;
 import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
@@ -158,10 +159,10 @@ class MetadataMachineTest {
         MetadataMachine machine = new MetadataMachine(folder, () -> {});
         List.of("a", "b").forEach(name -> apply(machine, create(name, Mapping.EMPTY)));
         for (Command command : List.of(
-                alias(AliasChange.Kind.ADD, "a"),
-                alias(AliasChange.Kind.ADD, "b"),
-                alias(AliasChange.Kind.REMOVE, "b"),
-                alias(AliasChange.Kind.ADD_FOR_WRITES, "b"),
+                alias(Optional.of(AliasWrites.IF_ALONE), "a"),
+                alias(Optional.of(AliasWrites.IF_ALONE), "b"),
+                alias(Optional.empty(), "b"),
+                alias(Optional.of(AliasWrites.ALWAYS), "b"),
                 new Command.DeleteIndex("b"))) {
             apply(machine, request(command));
             assertThat(machine.state().requireIndex("a").aliasedIn())
@@ -170,8 +171,8 @@ class MetadataMachineTest {
         }
     }
 
-    private static Command alias(AliasChange.Kind kind, String index) {
-        return new Command.ChangeAliases(List.of(new AliasChange(kind, index, "live")));
+    private static Command alias(Optional<AliasWrites> added, String index) {
+        return new Command.ChangeAliases(List.of(new AliasChange(added, index, "live")));
     }
 
     private static MetadataMachine.Request putUser(

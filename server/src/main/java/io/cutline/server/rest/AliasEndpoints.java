@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.AliasChange;
+import io.cutline.cluster.state.AliasWrites;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
@@ -17,6 +18,7 @@ import io.cutline.server.http.Router;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Other names for indices. Changing one takes the right to administer both names. */
 public final class AliasEndpoints {
@@ -41,7 +43,7 @@ public final class AliasEndpoints {
         for (String path : List.of("/{index}/_alias/{alias}", "/{index}/_aliases/{alias}")) {
             users.add("GET", path, this::list);
             users.add("PUT POST", path, request -> one(request, addition(request.json())));
-            users.add("DELETE", path, request -> one(request, AliasChange.Kind.REMOVE));
+            users.add("DELETE", path, request -> one(request, Optional.empty()));
         }
     }
 
@@ -54,26 +56,36 @@ public final class AliasEndpoints {
                 .toList();
     }
 
-    static ObjectNode render(Map<String, Boolean> aliases) {
+    static ObjectNode render(Map<String, AliasWrites> aliases) {
         ObjectNode json = Json.object();
-        aliases.forEach((alias, forWrites) ->
-                json.set(alias, forWrites ? Json.object().put(WRITE_INDEX, true) : Json.object()));
+        aliases.forEach((alias, writes) -> json.set(
+                alias,
+                writes == AliasWrites.IF_ALONE
+                        ? Json.object()
+                        : Json.object().put(WRITE_INDEX, writes == AliasWrites.ALWAYS)));
         return json;
     }
 
     /** A filter or a routing would change answers, and is refused. */
-    private static AliasChange.Kind addition(ObjectNode options) {
+    private static Optional<AliasWrites> addition(ObjectNode options) {
         Json.allowOnly(options, "an alias", WRITE_INDEX, "is_hidden");
-        return options.path(WRITE_INDEX).asBoolean() ? AliasChange.Kind.ADD_FOR_WRITES : AliasChange.Kind.ADD;
+        if (!options.hasNonNull(WRITE_INDEX)) {
+            return Optional.of(AliasWrites.IF_ALONE);
+        }
+        return switch (options.get(WRITE_INDEX).asText()) {
+            case "true" -> Optional.of(AliasWrites.ALWAYS);
+            case "false" -> Optional.of(AliasWrites.NEVER);
+            default -> throw ErrorCode.BAD_REQUEST.error(WRITE_INDEX, " must be true or false");
+        };
     }
 
-    private static AliasChange allowed(Request request, AliasChange.Kind kind, String index, String alias) {
+    private static AliasChange allowed(Request request, Optional<AliasWrites> kind, String index, String alias) {
         request.caller().require(Right.ADMIN, index);
         request.caller().require(Right.ADMIN, alias);
         return new AliasChange(kind, index, alias);
     }
 
-    private Reply one(Request request, AliasChange.Kind kind) {
+    private Reply one(Request request, Optional<AliasWrites> kind) {
         return change(List.of(allowed(request, kind, request.segment("index"), request.segment("alias"))));
     }
 
@@ -87,8 +99,8 @@ public final class AliasEndpoints {
                 ObjectNode options = Json.asObject(verb.getValue(), verb.getKey());
                 List<String> indices = takeNames(options, "index", "indices");
                 List<String> aliases = takeNames(options, "alias", "aliases");
-                AliasChange.Kind added = addition(options);
-                AliasChange.Kind kind = verb.getKey().equals("add") ? added : AliasChange.Kind.REMOVE;
+                Optional<AliasWrites> added = addition(options);
+                Optional<AliasWrites> kind = verb.getKey().equals("add") ? added : Optional.empty();
                 if (changes.size() + (long) indices.size() * aliases.size() > IndexInfo.MAX_ALIASES) {
                     throw ErrorCode.BAD_REQUEST.error("one request may change ", IndexInfo.MAX_ALIASES, " aliases");
                 }
@@ -125,12 +137,17 @@ public final class AliasEndpoints {
         return names.stream().map(JsonNode::asText).toList();
     }
 
+    private static List<IndexInfo> requireNamed(ClusterState state, String name) {
+        List<IndexInfo> named = state.named(name);
+        return named.isEmpty() ? List.of(state.requireIndex(name)) : named;
+    }
+
     private Reply list(Request request) {
         String name = request.segment("index");
         String alias = request.segment("alias");
         var readable = catalog.sync().join().withOnly(index -> request.caller().may(Right.READ, index));
         ObjectNode json = Json.object();
-        for (IndexInfo index : name == null ? readable.indices().values() : List.of(readable.requireIndex(name))) {
+        for (IndexInfo index : name == null ? readable.indices().values() : requireNamed(readable, name)) {
             ObjectNode aliases = render(index.aliases());
             if (alias == null || aliases.has(alias)) {
                 json.putObject(index.name()).set("aliases", alias == null ? aliases : aliases.retain(alias));

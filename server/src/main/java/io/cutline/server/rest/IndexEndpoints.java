@@ -43,8 +43,10 @@ public final class IndexEndpoints {
         readers.add("GET", "/{index}/_settings", request -> describe(request, "settings"));
         admins.add("PUT", "/{index}/_settings", this::putSettings, "force");
         admins.add("POST", "/{index}/_accept_data_loss", this::acceptDataLoss);
-        router.forAnyUser().add("GET", "/_mapping", request -> describeAll(request, "mappings"));
-        router.forAnyUser().add("GET", "/_settings", request -> describeAll(request, "settings"));
+        for (String all : List.of("", "/_all")) {
+            router.forAnyUser().add("GET", all + "/_mapping", request -> describeAll(request, "mappings"));
+            router.forAnyUser().add("GET", all + "/_settings", request -> describeAll(request, "settings"));
+        }
     }
 
     private Reply create(Request request) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.health.PeerHealth;
+import io.cutline.cluster.state.AliasWrites;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
@@ -88,7 +89,7 @@ class BulkEndpointTest {
     void anAliasSharesTheRoomOfItsIndex() {
         // Not open, so that an item that finds room is answered at once.
         var index = new IndexInfo("flooded", FLOODED.uuid(), 0, false, FLOODED.settings(), Mapping.EMPTY, List.of());
-        known = ClusterState.EMPTY.withIndex(index.withAliases(Map.of("live", false), 1));
+        known = ClusterState.EMPTY.withIndex(index.withAliases(Map.of("live", AliasWrites.IF_ALONE), 1));
         assertThatThrownBy(() -> statuses(items("live", 500) + items("flooded", 10)))
                 .hasMessageContaining("faster");
     }

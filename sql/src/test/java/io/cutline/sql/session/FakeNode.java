@@ -1,5 +1,6 @@
 package io.cutline.sql.session;
 
+import io.cutline.cluster.state.AliasWrites;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
@@ -131,9 +132,9 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
     /** Gives the alias to these indices, and takes it from the others. */
     void point(String alias, String... names) {
         change(indices -> indices.replaceAll((name, index) -> {
-            Map<String, Boolean> aliases = new TreeMap<>(index.aliases());
+            Map<String, AliasWrites> aliases = new TreeMap<>(index.aliases());
             boolean named = List.of(names).contains(name);
-            aliases.compute(alias, (_, _) -> named ? false : null);
+            aliases.compute(alias, (_, _) -> named ? AliasWrites.IF_ALONE : null);
             return index.withAliases(aliases, named ? agreed.version() + 1 : index.aliasedIn());
         }));
     }
