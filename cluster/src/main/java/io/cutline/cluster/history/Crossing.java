@@ -38,10 +38,14 @@ record Crossing(String self, ClusterState own, ClusterState theirs, Collection<U
                 .map(group -> "it may have writes to " + describe(group) + " that they lack");
     }
 
-    /** Whether their override counted on this node, and no client has done anything since that could give up a replica. */
+    /**
+     * Whether their override counted on this node, and nothing since can have left a replica behind: no client has changed their
+     * state, and its own history has given it no other.
+     */
     boolean isExpected() {
         History history = theirs.history();
         return history.lastLoss().present().contains(self)
+                && theirs.ancestry().keepsPlacementsOf(own.ancestry())
                 && history.changed().version() == history.lastLoss().firstVersion();
     }
 
