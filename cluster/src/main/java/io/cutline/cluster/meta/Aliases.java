@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.AliasChange;
+import io.cutline.cluster.state.AliasWrites;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
