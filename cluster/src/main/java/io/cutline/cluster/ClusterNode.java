@@ -114,7 +114,10 @@ public final class ClusterNode implements AutoCloseable {
         discovery = own(new Discovery(self, config.seeds(), config.seedsKeptUp(), transport, folder));
         StoredState stored = own(new StoredState(folder, discovery));
         SecondClock secondClock = new SecondClock(
-                health, scheduler, InstantSource.system(), () -> catalog().state());
+                health,
+                own(new ThreadScheduler("second clock", BootClock::nanoTime)),
+                InstantSource.system(),
+                () -> catalog().state());
         transport.tellOfClocks(secondClock::hear);
         catalog = new MetadataClient(
                 self,

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -21,16 +22,14 @@ import java.util.stream.Stream;
  * only for a caller that gets no reply otherwise. Callers share their probes. Thread-safe.
  */
 public final class SecondClock implements OtherClocks {
-    /** So that one slow or dead peer costs nothing. */
-    private static final int PROBED_AT_ONCE = 2;
+    /** While callers wait, more peers are asked this often. So a peer that turns slow or dies costs about this much, once. */
+    private static final Duration WIDEN_EVERY = Duration.ofMillis(5);
 
-    /** While callers wait, more peers are asked this often. */
-    private static final Duration WIDEN_EVERY = Duration.ofMillis(20);
+    private static final int WIDEN_BY = 3;
 
     /** A caller that comes while probes are out shares the next ones, but does not wait for a distant peer to answer these. */
     private static final long MOST_SHARING_NANOS = Duration.ofMillis(2).toNanos();
 
-    private static final long CHOOSE_EVERY_NANOS = Duration.ofMillis(200).toNanos();
     private static final long WRITE_OFF_AFTER_NANOS = Duration.ofMillis(400).toNanos();
 
     private record Waiter(long beganNanos, long sinceNanos, long untilNanos, CompletableFuture<Void> vouched) {}
@@ -53,7 +52,7 @@ public final class SecondClock implements OtherClocks {
     private volatile boolean repliesCome;
 
     private volatile boolean outOfReach;
-    private List<Peer> nearest = List.of();
+    private Optional<String> quickest = Optional.empty();
     private long chosenNanos;
     private long probedNanos = Long.MIN_VALUE;
     private boolean widening;
@@ -100,9 +99,16 @@ public final class SecondClock implements OtherClocks {
         List<Waiter> served = List.of();
         boolean othersWait;
         synchronized (this) {
+            boolean isFirst = !isVouched(reading.sentNanos());
             peers.hear(reading, scheduler.nanoTime());
             outOfReach = false;
-            if (reading.rpc().lane() == Rpc.Lane.QUERY && !reading.rpc().name().equals(Peer.PROBE.name())) {
+            if (reading.rpc().name().equals(Peer.PROBE.name())) {
+                // Of probes that went out together, each was sent a moment after the last.
+                if (isFirst && reading.sentNanos() > chosenNanos) {
+                    quickest = Optional.of(reading.node());
+                    chosenNanos = scheduler.nanoTime();
+                }
+            } else if (reading.rpc().lane() == Rpc.Lane.QUERY) {
                 taskSentNanos = Math.max(taskSentNanos, reading.sentNanos());
             }
             if (!waiters.isEmpty()) {
@@ -173,25 +179,17 @@ public final class SecondClock implements OtherClocks {
     }
 
     private void probeAfter(long beganNanos) {
-        List<Peer> chosen;
+        Optional<String> chosen;
         synchronized (this) {
             long now = scheduler.nanoTime();
             if (probedNanos >= beganNanos || (!isVouched(probedNanos) && now - probedNanos < MOST_SHARING_NANOS)) {
                 return;
             }
             probedNanos = now;
-            if (nearest.isEmpty() || now - chosenNanos > CHOOSE_EVERY_NANOS) {
-                chosenNanos = now;
-                nearest = peers.nodes().stream()
-                        .map(health::peer)
-                        .filter(peer -> peer.hasBeenWellFor(Duration.ZERO) && !peer.isLagging())
-                        .limit(PROBED_AT_ONCE)
-                        .toList();
-            }
-            chosen = nearest;
+            chosen = quickest.or(() -> peers.nodes().stream().findFirst());
         }
         // Outside the lock, which the network's threads take.
-        chosen.forEach(Peer::probeAfresh);
+        chosen.map(health::peer).ifPresent(Peer::probeAfresh);
     }
 
     private void widen() {
@@ -211,7 +209,7 @@ public final class SecondClock implements OtherClocks {
                         .filter(node -> !node.equals(self))
                         .distinct()
                         .toList();
-                for (int i = 0; i < Math.min(2 * PROBED_AT_ONCE, others.size()); i++) {
+                for (int i = 0; i < Math.min(WIDEN_BY, others.size()); i++) {
                     asked.add(others.get(turn++ % others.size()));
                 }
             } else {

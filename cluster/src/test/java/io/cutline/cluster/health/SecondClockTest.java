@@ -139,7 +139,10 @@ class SecondClockTest {
     }
 
     @Test
-    void oneSilentPeerCostsNoTimeAndWithAllSilentTheCheckFails() {
+    void oneSilentPeerIsNotWaitedForAndWithAllSilentTheCheckFails() {
+        node("c").pause();
+        assertThat(checkWithin(MOMENT)).isCompletedWithValue(true);
+        node("c").resume();
         node("b").pause();
         assertThat(checkWithin(MOMENT)).isCompletedWithValue(true);
         node("c").pause();
@@ -179,7 +182,7 @@ class SecondClockTest {
                 .toList();
         sim.run(MOMENT);
         assertThat(outcomes).allSatisfy(outcome -> assertThat(outcome).isCompletedWithValue(true));
-        assertThat(probes).isEqualTo(4);
+        assertThat(probes).isEqualTo(2);
     }
 
     @Test
@@ -189,7 +192,7 @@ class SecondClockTest {
             call("b");
             assertThat(check.outcome(PATIENCE)).isCompletedWithValue(true);
         }
-        assertThat(probes).isEqualTo(2);
+        assertThat(probes).isEqualTo(1);
     }
 
     @Test
