@@ -211,6 +211,27 @@ class LoadTest {
     }
 
     @Test
+    void aFileThatIsReadInAnotherWayIsNotSaidToBeThereAlready() throws IOException {
+        String http = cluster.node(0).http();
+        Path file = Files.writeString(dir.resolve("marks.csv"), "k;n\na;12.000\nb;3\n");
+        load("reread", file, http, "--decimal", "point").require();
+
+        assertThat(load("reread", file, http, "--decimal", "comma").output())
+                .contains("--replace", "0 rows loaded, 1 there already, 1 rejected");
+        load("reread", file, http, "--decimal", "comma", "--replace").require();
+        assertThat(rows("SELECT count(*), sum(n)::int FROM reread")).hasToString("[[2,12003]]");
+    }
+
+    @Test
+    void aDynamicIndexGetsTheTypesThatANewOneWould() throws IOException {
+        cluster.rest(0).put("/growing", "{\"mappings\": {\"dynamic\": true}}").require();
+        Path file = Files.writeString(dir.resolve("growing.csv"), "n,code\n100,1E5\n19.99,7\n");
+        load("growing", file, cluster.node(0).http(), "--type", "code=keyword").require();
+
+        assertThat(rows("SELECT * FROM growing ORDER BY n")).hasToString("[[19.99,\"7\"],[100.0,\"1E5\"]]");
+    }
+
+    @Test
     void aGzippedJsonArrayKeepsItsDigits() throws IOException {
         Path file = Files.write(dir.resolve("films.json.gz"), gzip("""
                 [

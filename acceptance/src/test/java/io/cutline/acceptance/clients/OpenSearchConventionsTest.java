@@ -49,6 +49,8 @@ class OpenSearchConventionsTest {
         put("/usual/_doc/2", "{'city': 'New York', 'n': null, 'raw': [1, {}], 'tags': ['a', 'b']}")
                 .require();
         put("/usual/_mapping", "{'dynamic': 'strict'}").require();
+        put("/usual/_mapping", "{'properties': {'city': {'type': 'text', 'fields': {'late': {'type': 'keyword'}}}}}")
+                .require();
         assertThat(put("/usual/_doc/3", "{'other': 1}").body()).contains("strict_dynamic_mapping_exception");
         assertThat(post("/usual/_update/2", "{'doc': {'other': 1}}").status()).isEqualTo(400);
         post("/usual/_update/1", "{'doc': {'n': 6.5}}").require();
@@ -68,10 +70,12 @@ class OpenSearchConventionsTest {
                 .isEqualTo("[['ARRAY'],['smallint']]");
 
         JsonNode mapping = rest.get("/usual/_mapping").require();
+        String inOrder = rows("SELECT * FROM usual ORDER BY _id");
         tool("backup", dir.resolve("b").toString(), "usual");
         rest.delete("/usual").require();
         tool("restore", dir.resolve("b").toString());
         assertThat(rest.get("/usual/_mapping").require()).isEqualTo(mapping);
+        assertThat(rows("SELECT * FROM usual ORDER BY _id")).isEqualTo(inOrder);
         assertThat(rows(all)).isEqualTo(expected);
     }
 

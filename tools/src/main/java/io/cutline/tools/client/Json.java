@@ -1,6 +1,7 @@
 package io.cutline.tools.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -38,6 +39,8 @@ public final class Json {
     }
 
     public static String write(Object value) {
-        return MAPPER.valueToTree(value).toString();
+        return value instanceof String text
+                ? '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"'
+                : MAPPER.valueToTree(value).toString();
     }
 }

@@ -38,6 +38,9 @@ public final class BackupCommand implements Callable<Integer> {
                 CutReader reader = new CutReader(options.node())) {
             for (String name : names) {
                 described.put(name, describe(name));
+                if (described.get(name).aliases().has(name)) {
+                    throw new IllegalStateException(name + " is an alias; name its indices, which keep their aliases");
+                }
                 reader.requireSameOverHttp(name);
                 columns.put(
                         name,

@@ -18,10 +18,24 @@ final class ColumnSurvey {
 
     /** A number with a currency, a unit or an accountant's sign. */
     private static final Pattern AMOUNT = Pattern.compile(
-            "(?=.*[-%(\\p{Sc}\\p{L}])\\(?[-+\u2212]?(\\p{Sc}\\h?-?)?\\d[\\d.,'\u00a0\u202f]*(\\h?[%\\p{Sc}]|\\h\\p{Ll}{1,3}|\\h\\p{Lu}{3})?[-)]?");
+            "(?=.*[-%(\\p{Sc}\\p{L}]|\\+\\d+[.,]\\d{1,6}$)(\\p{Lu}{3}\\h(?=.*[.,]\\d\\d$))?\\(?[-+\u2212]?(\\p{Lu}{0,2}\\p{Sc}\\h*-?)?\\d[\\d.,'\u00a0\u202f]*"
+                    + "(( \\d{3}){0,6}([.,]\\d+)?\\h?[%\\p{Sc}]|\\h\\p{Ll}{1,3}|\\h\\p{Lu}{3}|\\h?[CD][Rr])?[-)]?");
 
-    /** How PostgreSQL and MySQL write NULL between tabs. */
-    private static final String DUMPED_NULL = "\\N";
+    /** Three times three digits are more often a telephone number. */
+    private static final Pattern SPACED = Pattern.compile("(?!.{11}$)-?[1-9]\\d{0,2}( \\d{3}){1,6}");
+
+    /** With a year of four digits, in any language, and perhaps with a time. */
+    private static final Pattern SOME_DATE = Pattern.compile(
+            "((DAY_(DAY|MONTH)|MONTH_DAY)_YEAR|YEAR_(DAY|MONTH)_DAY[.\u65e5]?)([ ,T]+\\d\\d?[:.]\\d\\d.*)?"
+                    .replace("DAY", "[0-3]?\\d")
+                    .replace("MONTH", "\\p{L}{3,12}")
+                    .replace("YEAR", "(19|20)\\d\\d")
+                    .replace("_", "[-/., \u5e74\u6708]{1,2}"));
+
+    private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
+
+    /** How databases and spreadsheets write that there is no value. */
+    private static final Set<String> DUMPED_NULLS = Set.of(Backslashes.NULL, "NULL", "#N/A");
 
     /** So few words among numbers or dates stand for missing values, however often they come. */
     private static final int FEW_WORDS = 2;
@@ -34,6 +48,8 @@ final class ColumnSurvey {
     private long words;
     private boolean onlyCodes = true;
     private boolean onlyAmounts = true;
+    private boolean onlyDates = true;
+    private boolean hasCells;
     private boolean hasProse;
     private Cell firstWord;
     private Cell firstDumpedNull;
@@ -47,6 +63,7 @@ final class ColumnSurvey {
     void add(long line, String spelled) {
         String text = spelled.strip();
         var cell = new Cell(line, name, text);
+        hasCells = true;
         hasProse |= spelled.length() > Proposal.LONGEST_KEYWORD;
         if (text.isEmpty()) {
             return;
@@ -58,13 +75,29 @@ final class ColumnSurvey {
         } else if (!dates.add(cell)) {
             words++;
             firstWord = firstWord == null ? cell : firstWord;
-            firstDumpedNull = firstDumpedNull == null && text.equals(DUMPED_NULL) ? cell : firstDumpedNull;
+            firstDumpedNull = firstDumpedNull == null && DUMPED_NULLS.contains(text) ? cell : firstDumpedNull;
             onlyCodes = onlyCodes && CODE.matcher(text).matches();
-            onlyAmounts = onlyAmounts && AMOUNT.matcher(text).matches();
+            onlyAmounts = onlyAmounts
+                    && (AMOUNT.matcher(text).matches() || SPACED.matcher(text).matches());
+            onlyDates = onlyDates && SOME_DATE.matcher(text).matches();
             if (someWords.size() <= FEW_WORDS) {
                 someWords.add(text);
             }
         }
+    }
+
+    /** Whether its name may be its first value, in a file with no header. A year often heads a column of numbers. */
+    boolean isNamedLikeItsCells() {
+        var first = new ColumnSurvey(name, new FileOptions());
+        first.add(0, name);
+        return (first.dates.count() > 0 && dates.count() > 0)
+                || (first.numbers.count() > 0
+                        && numbers.count() > 0
+                        && !YEAR.matcher(name).matches());
+    }
+
+    boolean hasCells() {
+        return hasCells;
     }
 
     NumbersSeen numbers() {
@@ -91,10 +124,13 @@ final class ColumnSurvey {
         } else if (words == 0 && booleans > 0 && values == 0) {
             return "boolean";
         } else if (firstDumpedNull != null) {
-            throw missingOrText(firstDumpedNull, "as a database writes NULL");
+            throw missingOrText(firstDumpedNull, "as a program writes a missing value");
+        } else if (words > 0 && onlyDates) {
+            throw new Ambiguity("%s, a date in no usual form; give its pattern to --date-format, or give %s"
+                    .formatted(firstWord, firstWord.asText()));
         } else if (words > 0 && onlyAmounts) {
             throw new Ambiguity(
-                    "%s, a number with a sign or a unit that no column can hold; save it as a plain number, or give %s"
+                    "%s, a number with a sign, a space or a unit that no column can hold; save it as a plain number, or give %s"
                             .formatted(firstWord, firstWord.asText()));
         }
         boolean allCodes = onlyCodes && numbers.arePlain() && dates.count() == 0;

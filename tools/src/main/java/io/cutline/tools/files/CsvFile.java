@@ -1,7 +1,9 @@
 package io.cutline.tools.files;
 
+import io.cutline.tools.client.Json;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,15 +19,25 @@ final class CsvFile implements DataFile {
     private final Map<String, String> known;
     private final Map<String, CsvColumn> columns = new LinkedHashMap<>();
 
-    /**
-     * @param known the types that need no guess
-     * @param guessing whether the other columns get a type, or stay text
-     */
-    CsvFile(CsvLayout layout, FileOptions options, Map<String, String> known, boolean guessing) throws IOException {
+    private final Lottery<CsvLines.Line> sample = new Lottery<>();
+    private CsvLines.Line last = new CsvLines.Line(0, Map.of(), Optional.empty());
+    private boolean hasFaults;
+
+    CsvFile(CsvLayout layout, FileOptions options, Optional<Index> index) throws IOException {
         this.layout = layout;
         this.options = options;
-        this.known = known;
+        this.known = index.map(Index::types).orElse(options.types);
+        boolean mapsAll = index.map(Index::isDynamic).orElse(true);
         Map<String, ColumnSurvey> surveys = survey();
+        boolean namesNoField = Collections.disjoint(known.keySet(), surveys.keySet());
+        if (namesNoField && options.columns.isEmpty()) {
+            requireHeader(surveys);
+        }
+        if (!mapsAll && !known.isEmpty() && !surveys.isEmpty() && namesNoField) {
+            throw new Ambiguity(
+                    "line %d names no field of the index; give --skip with the number of lines above the header, or --columns"
+                            .formatted(layout.skip() + 1));
+        }
         List<DecimalMark> proven = surveys.entrySet().stream()
                 .filter(each -> !"keyword".equals(known.get(each.getKey())))
                 .flatMap(each -> each.getValue().numbers().provenMark().stream())
@@ -37,11 +49,14 @@ final class CsvFile implements DataFile {
                 columns.put(
                         name,
                         survey.settle(
-                                Optional.ofNullable(known.getOrDefault(name, guessing ? null : "keyword")),
+                                Optional.ofNullable(known.get(name)),
                                 layout.delimiter() == ';' ? DecimalMark.COMMA : DecimalMark.POINT,
                                 proven.size() == 1 ? Optional.of(proven.getFirst()) : Optional.empty()));
             } catch (Ambiguity e) {
-                doubts.add(e.getMessage());
+                if (mapsAll || known.containsKey(name)) {
+                    doubts.add(e.getMessage());
+                }
+                columns.put(name, CsvColumn.ofText("keyword"));
             }
         });
         if (!doubts.isEmpty()) {
@@ -51,13 +66,18 @@ final class CsvFile implements DataFile {
 
     private Map<String, ColumnSurvey> survey() throws IOException {
         Map<String, ColumnSurvey> surveys = new LinkedHashMap<>();
-        var last = new CsvLines.Line(0, Map.of(), Optional.empty());
         try (CsvLines lines = lines()) {
             lines.names().forEach(name -> surveys.put(name, new ColumnSurvey(name, options)));
             for (var line = lines.next(); line.isPresent(); line = lines.next()) {
                 last = line.get();
+                hasFaults |= last.fault().isPresent();
+                long length = 0;
                 for (var cell : last.cells().entrySet()) {
                     surveys.get(cell.getKey()).add(last.number(), cell.getValue());
+                    length += cell.getValue().length();
+                }
+                if (length <= Rehearsal.LONGEST_SAMPLED) {
+                    sample.offer(last);
                 }
             }
         }
@@ -67,18 +87,54 @@ final class CsvFile implements DataFile {
             throw new Ambiguity("line %d is the total of the lines above it, which would then count twice; take it out"
                     .formatted(last.number()));
         }
+        surveys.computeIfPresent(CsvLines.ROW_LABEL, (_, labels) -> labels.hasCells() ? labels : null);
         return surveys;
     }
 
+    private void requireHeader(Map<String, ColumnSurvey> surveys) throws Ambiguity {
+        for (var column : surveys.entrySet()) {
+            if (column.getValue().isNamedLikeItsCells()) {
+                throw new Ambiguity(
+                        "line %d has %s, which may be a column's name or its first value; give --columns if the file has no header, or a --type for that column"
+                                .formatted(layout.skip() + 1, Json.write(column.getKey())));
+            }
+        }
+    }
+
     private CsvLines lines() throws IOException {
-        return new CsvLines(layout, options.nulls, known.keySet());
+        return new CsvLines(layout, options, known.keySet());
     }
 
     @Override
     public Proposal propose() {
+        return new Proposal(types(), known);
+    }
+
+    private Map<String, String> types() {
         Map<String, String> types = new LinkedHashMap<>();
         columns.forEach((name, column) -> types.put(name, column.type()));
-        return new Proposal(types, known);
+        return types;
+    }
+
+    @Override
+    public Map<String, String> columnTypes() throws IOException {
+        return new Proposal(types(), Map.of()).types();
+    }
+
+    /** The survey was one, unless there are bad rows to count or ids to compare. */
+    @Override
+    public Rehearsal rehearse(Ids ids, boolean replacing) throws IOException {
+        List<Row.Document> sound = sample.kept().stream()
+                .map(line -> CsvRows.row(line, columns, ids))
+                .filter(Row.Document.class::isInstance)
+                .map(Row.Document.class::cast)
+                .toList();
+        return replacing
+                        || hasFaults
+                        || sound.isEmpty()
+                        || sound.size() < sample.kept().size()
+                ? Rehearsal.of(this, ids, replacing)
+                : new Rehearsal(last.number(), sound);
     }
 
     @Override

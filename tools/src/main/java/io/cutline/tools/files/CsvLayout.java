@@ -19,12 +19,21 @@ import org.apache.commons.csv.QuoteMode;
  *
  * @param skip lines above the header
  * @param padded whether spaces follow each delimiter, and so are no part of the cells
+ * @param escaped whether a backslash begins an escape
+ * @param missing what a cell with no value holds, without quotes
  */
-record CsvLayout(TextFile file, int skip, char delimiter, boolean quoted, boolean padded) {
+record CsvLayout(
+        TextFile file, int skip, char delimiter, boolean quoted, boolean padded, boolean escaped, String missing) {
+    private static final String MISSING_IN_R = "NA";
+    private static final Pattern BARE_IN_R = Pattern.compile("-?(\\d.*|Inf)|TRUE|FALSE|NaN|NA|\"");
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final int SAMPLE_ROWS = 1_000;
     private static final Pattern EXCEL_HINT = Pattern.compile("\"?sep=(.)\"?");
     private static final Pattern ENCLOSED = Pattern.compile("\"(?:[^\"]++|\"\")*+\"");
+
+    private CsvLayout(TextFile file, int skip, char delimiter, boolean quoted, boolean padded) {
+        this(file, skip, delimiter, quoted, padded, false, "");
+    }
 
     /** @param usual the delimiter of a file with one column */
     static CsvLayout of(TextFile file, FileOptions options, char usual) throws IOException {
@@ -46,25 +55,98 @@ record CsvLayout(TextFile file, int skip, char delimiter, boolean quoted, boolea
                 && !Character.isWhitespace(delimiter)
                 && header.indexOf(delimiter) >= 0
                 && header.replace(delimiter + " ", "").indexOf(delimiter) < 0;
-        boolean quoted = options.quotes.isPresent()
-                ? options.quotes.get()
-                : delimiter != '\t' || new CsvLayout(file, skip, delimiter, false, false).hasQuotedCells();
-        return new CsvLayout(file, skip, delimiter, quoted, padded);
+        return new CsvLayout(file, skip, delimiter, false, padded)
+                .withEscapes(options)
+                .withQuotes(options, header);
     }
 
-    /** A cell that is empty and has no quotes is null. */
-    CSVParser open() throws IOException {
+    private CsvLayout withEscapes(FileOptions options) throws IOException {
+        if (!options.backslashes.orElse(delimiter == '\t')) {
+            return this;
+        }
+        Backslashes found = Backslashes.in(file, delimiter);
+        if (options.backslashes.isEmpty() && !found.areEscapes()) {
+            return this;
+        }
+        found.requireReadable();
+        return new CsvLayout(
+                file,
+                skip,
+                delimiter,
+                false,
+                padded,
+                true,
+                found.hasNull() || delimiter == '\t' ? Backslashes.NULL : "");
+    }
+
+    private CsvLayout withQuotes(FileOptions options, String header) throws IOException {
+        boolean inHeader = header != null && header.startsWith("\"");
+        boolean encloses = options.quotes.isPresent()
+                ? options.quotes.get()
+                : delimiter != '\t' || (escaped ? inHeader : hasQuotedCells());
+        return new CsvLayout(
+                file,
+                skip,
+                delimiter,
+                encloses,
+                padded,
+                escaped,
+                encloses && inHeader && isFromR() ? MISSING_IN_R : missing);
+    }
+
+    /** Whether all text is in quotes, no cell is empty, and some say NA without quotes. */
+    private boolean isFromR() throws IOException {
+        boolean found = false;
+        boolean inQuotes = false;
+        StringBuilder bare = new StringBuilder();
+        try (BufferedReader text = textFromHeader()) {
+            for (int next = text.read(); next >= 0; next = text.read()) {
+                if (escaped && next == '\\') {
+                    text.read();
+                } else if (next == '"') {
+                    inQuotes = !inQuotes;
+                    bare.replace(0, bare.length(), "\"");
+                } else if (!inQuotes && (next == delimiter || next == '\n')) {
+                    if (!BARE_IN_R.matcher(bare).matches()) {
+                        return false;
+                    }
+                    found |= MISSING_IN_R.contentEquals(bare);
+                    bare.setLength(0);
+                } else if (!inQuotes && next != '\r') {
+                    bare.append((char) next);
+                }
+            }
+        }
+        return found || MISSING_IN_R.contentEquals(bare);
+    }
+
+    private BufferedReader textFromHeader() throws IOException {
         BufferedReader reader = file.open();
         for (int i = 0; i < skip; i++) {
             reader.readLine();
         }
-        CSVFormat.Builder format =
-                CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(padded);
-        return (quoted
-                        ? format.setQuoteMode(QuoteMode.ALL_NON_NULL)
-                        : format.setQuote(null).setNullString(""))
+        return reader;
+    }
+
+    /** A cell with no value is null. */
+    CSVParser open() throws IOException {
+        CSVFormat.Builder format = CSVFormat.RFC4180
+                .builder()
+                .setDelimiter(delimiter)
+                .setIgnoreSurroundingSpaces(padded)
+                .setEscape(escaped ? Character.valueOf('\\') : null)
+                .setNullString(missing);
+        return (quoted ? format.setQuoteMode(QuoteMode.ALL_NON_NULL) : format.setQuote(null))
                 .get()
-                .parse(reader);
+                .parse(textFromHeader());
+    }
+
+    /** Whether each of the first rows has one cell more than the header, as when only they end with a delimiter. */
+    boolean headerLacksLastCell() throws IOException {
+        List<Integer> widths = firstWidths();
+        return widths.size() > 2
+                && widths.getFirst() > 1
+                && widths.stream().skip(1).allMatch(width -> width == widths.getFirst() + 1);
     }
 
     static boolean isBlankLine(CSVRecord cells) {
@@ -170,7 +252,7 @@ record CsvLayout(TextFile file, int skip, char delimiter, boolean quoted, boolea
         return cell != null && cell.indexOf(delimiter) >= 0 && cell.lines().count() > 1;
     }
 
-    private static void requireBadQuoting(UncheckedIOException failure) throws IOException {
+    static void requireBadQuoting(UncheckedIOException failure) throws IOException {
         if (!(failure.getCause() instanceof CSVException)) {
             throw failure.getCause();
         }

@@ -2,7 +2,9 @@ package io.cutline.tools.files;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,9 +14,13 @@ import java.util.Set;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
-/** The rows of CSV as text. A row with nothing in it is passed over, unless the file has one column, where it is a NULL. */
+/** The rows of CSV as text. A row with nothing in it, or the header again, is passed over, unless the file has one column. */
 final class CsvLines implements Closeable {
+    /** The name of a first column that has none, as pandas and R write it. */
+    static final String ROW_LABEL = "row_label";
+
     private final CsvLayout layout;
+    private final List<String> header;
     private final Set<String> nulls;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
@@ -29,18 +35,25 @@ final class CsvLines implements Closeable {
     record Line(long number, Map<String, String> cells, Optional<String> fault) {}
 
     /** @param fields of the index. A column takes the name of the one that differs from it only in case and in spaces around it */
-    CsvLines(CsvLayout layout, Set<String> nulls, Set<String> fields) throws IOException {
+    CsvLines(CsvLayout layout, FileOptions options, Set<String> fields) throws IOException {
         this.layout = layout;
-        this.nulls = nulls;
+        this.nulls = options.nulls;
         this.parser = layout.open();
         this.records = parser.iterator();
+        this.header = options.columns.isEmpty() && hasNext() ? records.next().toList() : options.columns;
         try {
-            for (String cell : records.hasNext() ? records.next().toList() : List.<String>of()) {
+            for (String cell : header) {
                 names.add(cell == null ? "" : fieldFor(layout.file().checked(cell), fields));
+            }
+            if (names.size() > 1 && names.lastIndexOf("") == 0 && !names.contains(ROW_LABEL)) {
+                names.set(0, ROW_LABEL);
+            }
+            if (options.columns.isEmpty() && layout.headerLacksLastCell()) {
+                names.add("");
             }
             if (names().size() > Set.copyOf(names()).size()) {
                 throw new IllegalArgumentException(
-                        "it must give each column a name of its own. If it is not the header, give --skip");
+                        "it must give each column a name of its own. If it is not the header, give --skip or --columns");
             }
         } catch (IllegalArgumentException e) {
             parser.close();
@@ -63,9 +76,9 @@ final class CsvLines implements Closeable {
     }
 
     Optional<Line> next() throws IOException {
-        for (long line = nextLine(); records.hasNext(); line = nextLine()) {
+        for (long line = nextLine(); hasNext(); line = nextLine()) {
             CSVRecord cells = records.next();
-            if (names.size() == 1 || cells.stream().anyMatch(cell -> cell != null && !cell.isBlank())) {
+            if (names.size() == 1 || isRow(Arrays.asList(cells.values()))) {
                 try {
                     return Optional.of(new Line(line, byName(line, cells), Optional.empty()));
                 } catch (IllegalArgumentException e) {
@@ -74,6 +87,24 @@ final class CsvLines implements Closeable {
             }
         }
         return Optional.empty();
+    }
+
+    private boolean isRow(List<String> cells) {
+        return !cells.equals(header)
+                && cells.stream()
+                        .anyMatch(cell -> cell == null ? !layout.missing().isEmpty() : !cell.isBlank());
+    }
+
+    private boolean hasNext() throws IOException {
+        try {
+            return records.hasNext();
+        } catch (UncheckedIOException e) {
+            CsvLayout.requireBadQuoting(e);
+            throw new IOException(
+                    e.getCause().getMessage()
+                            + "; if its quotes are text give --no-quotes, or if it writes one as \\\" give --backslashes",
+                    e);
+        }
     }
 
     private long nextLine() {
@@ -95,7 +126,7 @@ final class CsvLines implements Closeable {
                 found.put(names.get(i), layout.file().checked(cell));
             } else if (!cell.isBlank()) {
                 throw new Ambiguity(
-                        "%s, to which line %d gives no name; name it, or give --skip with the number of lines above the header"
+                        "%s, to which line %d gives no name; name them all with --columns, or give --skip with the number of lines above the header"
                                 .formatted(new Cell(line, "column " + (i + 1), cell), layout.skip() + 1));
             }
         }

@@ -10,10 +10,10 @@ import java.util.Optional;
 record CsvRows(CsvLines lines, Map<String, CsvColumn> columns, Ids ids) implements Rows {
     @Override
     public Optional<Row> next() throws IOException {
-        return lines.next().map(this::row);
+        return lines.next().map(line -> row(line, columns, ids));
     }
 
-    private Row row(CsvLines.Line line) {
+    static Row row(CsvLines.Line line, Map<String, CsvColumn> columns, Ids ids) {
         if (line.fault().isPresent()) {
             return new Row.Rejected(line.number(), line.fault().get());
         }

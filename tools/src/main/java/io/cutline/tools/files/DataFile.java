@@ -14,12 +14,23 @@ interface DataFile {
 
     Rows open(Ids ids) throws IOException;
 
+    default Rehearsal rehearse(Ids ids, boolean replacing) throws IOException {
+        return Rehearsal.of(this, ids, replacing);
+    }
+
+    /** The types that it gives to columns of text. An index cannot tell them from their first values. */
+    default Map<String, String> columnTypes() throws IOException {
+        return Map.of();
+    }
+
+    /** @param isDynamic whether it maps the fields that it lacks */
+    record Index(Map<String, String> types, boolean isDynamic) {}
+
     /**
      * @param name as the user gave it, for its ending
-     * @param mapped the types of the index, if that exists
+     * @param index if that exists
      */
-    static DataFile of(Path path, String name, FileOptions options, Optional<Map<String, String>> mapped)
-            throws IOException {
+    static DataFile of(Path path, String name, FileOptions options, Optional<Index> index) throws IOException {
         if (TextFile.startsWith(path, "PK\3\4") || TextFile.startsWith(path, "\u00d0\u00cf\u0011\u00e0")) {
             throw new IOException("it is a workbook or a zip archive; save the sheet as CSV, or unpack it");
         }
@@ -37,7 +48,7 @@ interface DataFile {
             }
         }
         CsvLayout layout = CsvLayout.of(text, options, ending.equals("tsv") ? '\t' : ',');
-        return new CsvFile(layout, options, mapped.orElse(options.types), mapped.isEmpty());
+        return new CsvFile(layout, options, index);
     }
 
     interface Opener {

@@ -18,10 +18,13 @@ enum DecimalMark {
 
     DecimalMark(char mark, char thousands) {
         this.mark = mark;
-        // No number begins with a spare zero or a plus, or has plain spaces, since postcodes and telephone numbers do.
+        // Postcodes and telephone numbers begin with a spare zero or a plus, or have plain spaces. But they have no
+        // cents.
+        String cents = "(?=.*[%s]\\d\\d?$)".formatted(mark);
+        String lakhs = "[1-9]\\d?(?:,\\d\\d){1,9},\\d{3}(?=\\.)";
         this.number = Pattern.compile(
-                "([-\u2212])?(?=[%s]?\\d)(?:(0|[1-9]\\d{0,300})|([1-9]\\d{0,2}(?:[%s'\u2019\u00a0\u202f]\\d{3}){1,100}))?"
-                                .formatted(mark, thousands)
+                "(?:([-\u2212])|\\+%3$s)?(?=[%1$s]?\\d)(?:(0|[1-9]\\d{0,300})|([1-9]\\d{0,2}(?:(?:[%2$s'\u2019\u00a0\u202f]| %3$s)\\d{3}){1,100}|%4$s))?"
+                                .formatted(mark, thousands, cents, lakhs)
                         + "(?:[%s](\\d{1,300}))?([eE][-+]?\\d{1,3})?".formatted(mark));
     }
 

@@ -3,12 +3,14 @@ package io.cutline.tools.files;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -39,8 +41,23 @@ final class FileOptions {
             description = "Whether quotes enclose cells, or are text like any other.")
     Optional<Boolean> quotes = Optional.empty();
 
+    @Option(
+            names = "--backslashes",
+            negatable = true,
+            showDefaultValue = Visibility.NEVER,
+            description = "Whether a backslash begins an escape, as in a database's text, or is text like any other.")
+    Optional<Boolean> backslashes = Optional.empty();
+
     @Option(names = "--skip", paramLabel = "N", description = "Lines above the header.")
     int skip;
+
+    @Option(
+            names = "--columns",
+            split = ",",
+            paramLabel = "NAME",
+            showDefaultValue = Visibility.NEVER,
+            description = "For a file with no header. With --skip 1, in place of its header.")
+    List<String> columns = new ArrayList<>();
 
     @Option(
             names = "--null",
@@ -64,6 +81,13 @@ final class FileOptions {
             description =
                     "Of days that are not ISO 8601, such as d/M/yyyy. A time may follow. Or epoch_millis, or epoch_second.")
     List<DateSpelling> dates = new ArrayList<>();
+
+    boolean anyIsGiven() {
+        return skip > 0
+                || !encoding.equals(StandardCharsets.UTF_8)
+                || Stream.of(delimiter, quotes, backslashes, decimal).anyMatch(Optional::isPresent)
+                || !Stream.of(types.keySet(), columns, nulls, dates).allMatch(Collection::isEmpty);
+    }
 
     static final class DatePattern implements ITypeConverter<DateSpelling> {
         @Override

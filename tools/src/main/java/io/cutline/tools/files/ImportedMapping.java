@@ -121,7 +121,7 @@ final class ImportedMapping {
     private ObjectNode property(String path, JsonNode definition, boolean isArray) {
         String type = definition.path("type").asText("object");
         if (type.equals("nested")) {
-            note(path, "nested, so each of its fields is an array, and only _source says which values go together");
+            note(path, "nested, so each of its fields is an array");
         }
         if (type.equals("object") || type.equals("nested")) {
             return object(path, definition, isArray || type.equals("nested"));

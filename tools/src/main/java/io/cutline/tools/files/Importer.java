@@ -180,7 +180,7 @@ final class Importer {
                 return false;
             }
             if (!found.get().equals(Json.parseExactly(row.source()))) {
-                reject(row.line(), "another document has the id " + row.id());
+                reject(row.line(), "another document has the id " + row.id() + "; --replace would replace it");
                 return true;
             }
         }

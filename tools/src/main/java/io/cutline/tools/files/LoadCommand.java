@@ -58,7 +58,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--id", paramLabel = "FIELD", description = "Takes each document's id from this field.")
     String idField;
 
-    @Option(names = "--replace", description = "With --id: a row replaces the document that has its id.")
+    @Option(names = "--replace", description = "A row replaces the document that has its id.")
     boolean replace;
 
     @Option(names = "--append", description = "Adds the rows even if another file has put most of them there.")
@@ -82,9 +82,6 @@ public final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (replace && idField == null) {
-            throw new IllegalStateException("--replace needs --id, which tells the document that a row replaces");
-        }
         if (Files.isRegularFile(source) && !isStandardInput()) {
             file = source;
             return loadFile();
@@ -115,7 +112,7 @@ public final class LoadCommand implements Callable<Integer> {
         Ids ids =
                 idField == null ? new Ids.ByLine(Sha256.of(file).substring(0, HASH_DIGITS)) : new Ids.ByField(idField);
         DataFile data = reading(() -> open(existing));
-        Rehearsal rehearsal = reading(() -> Rehearsal.of(data, ids, replace));
+        Rehearsal rehearsal = reading(() -> data.rehearse(ids, replace && idField != null));
         if (existing.isEmpty()) {
             create(nodes, reading(() -> definition(data)));
         } else if (!append
@@ -128,6 +125,9 @@ public final class LoadCommand implements Callable<Integer> {
                                     .formatted(sourceName(), name)
                             + "To correct them, delete the index and load it anew; with --id, later editions can --replace their rows. "
                             + "To have them twice, give --append");
+        }
+        if (existing.isPresent()) {
+            addColumns(nodes, existing.get(), data);
         }
         Importer.Tally tally = load(nodes, data, ids, rehearsal.lines());
         System.out.printf(
@@ -193,15 +193,40 @@ public final class LoadCommand implements Callable<Integer> {
         });
     }
 
+    private void addColumns(List<Node> nodes, RemoteIndex.Description existing, DataFile data) throws IOException {
+        Map<String, String> added = new LinkedHashMap<>(data.columnTypes());
+        added.putAll(options.types);
+        added.keySet().removeAll(existing.types().keySet());
+        if (added.isEmpty()) {
+            return;
+        } else if (!existing.isDynamic()) {
+            System.err.println("Not in the mapping, and so no columns: " + String.join(", ", added.keySet()));
+            return;
+        }
+        // An object that is mapped may have its own rule for new fields.
+        added.keySet().removeIf(field -> existing.mappings().path("properties").has(field.replaceFirst("\\..*", "")));
+        throughAny(nodes, index -> {
+            index.putMapping(RemoteIndex.mapping(added));
+            return index;
+        });
+    }
+
+    /** The same line of the same file is the same row, unless an option has it read in another way. */
+    private Importer.OnClash onClash() {
+        if (replace) {
+            return Importer.OnClash.REPLACE;
+        }
+        return idField != null || options.anyIsGiven() ? Importer.OnClash.REJECT_IF_DIFFERENT : Importer.OnClash.SKIP;
+    }
+
     private Importer.Tally load(List<Node> nodes, DataFile data, Ids ids, long lines) throws IOException {
-        Importer.OnClash byId = replace ? Importer.OnClash.REPLACE : Importer.OnClash.REJECT_IF_DIFFERENT;
         var bar = new ProgressBar(lines);
         try (Router router = new Router(nodes);
                 Rows rows = data.open(ids)) {
             Importer.Tally tally = new Importer(
                             router,
                             name,
-                            idField != null ? byId : Importer.OnClash.SKIP,
+                            onClash(),
                             bad -> System.err.println("line " + bad.line() + ": " + bad.reason()))
                     .run(rows, bar::show);
             bar.show(lines);
@@ -232,17 +257,18 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     /** A field with a format of its own gets its cells as they are spelled. */
-    private Map<String, String> typesToReadBy(RemoteIndex.Description index) {
-        if (!index.types().entrySet().containsAll(options.types.entrySet())) {
+    private DataFile.Index typesToReadBy(RemoteIndex.Description index) {
+        Map<String, String> types = new LinkedHashMap<>(index.isDynamic() ? options.types : Map.of());
+        types.putAll(index.types());
+        if (!types.entrySet().containsAll(options.types.entrySet())) {
             throw new IllegalStateException("--type differs from the mapping of " + name + ", which exists");
         }
-        Map<String, String> types = new LinkedHashMap<>(index.types());
         RemoteIndex.fieldsOf(index.mappings()).forEach((field, definition) -> {
             if (definition.has("format")) {
                 types.put(field, "keyword");
             }
         });
-        return types;
+        return new DataFile.Index(types, index.isDynamic());
     }
 
     private interface Reading<T> {

@@ -3,11 +3,9 @@ package io.cutline.tools.files;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,13 +18,11 @@ import java.util.stream.LongStream;
  * @param sample some of its shorter rows, from all over it
  */
 record Rehearsal(long lines, List<Row.Document> sample) {
-    private static final int SAMPLE_ROWS = 20;
-    private static final int LONGEST_SAMPLED = 32 << 10;
+    static final int LONGEST_SAMPLED = 32 << 10;
 
     /** @param replacing whether a row is to replace the document that has its id, so that no two rows may share one */
     static Rehearsal of(DataFile file, Ids ids, boolean replacing) throws IOException {
-        List<Row.Document> sample = new ArrayList<>();
-        var lot = new Random(0);
+        Lottery<Row.Document> sample = new Lottery<>();
         LongStream.Builder idHashes = LongStream.builder();
         long last = 0;
         long good = 0;
@@ -39,7 +35,10 @@ record Rehearsal(long lines, List<Row.Document> sample) {
                     case Row.Rejected(long line, String reason) ->
                         firstFault = bad++ == 0 ? "line " + line + ": " + reason : firstFault;
                     case Row.Document document -> {
-                        offer(sample, document, lot.nextLong(++good));
+                        good++;
+                        if (document.source().length() <= LONGEST_SAMPLED) {
+                            sample.offer(document);
+                        }
                         if (replacing) {
                             idHashes.add(hash(document.id()));
                         }
@@ -51,18 +50,7 @@ record Rehearsal(long lines, List<Row.Document> sample) {
             throw new IOException("%,d of its %,d rows are bad, from %s".formatted(bad, bad + good, firstFault));
         }
         requireDistinctIds(file, ids, idHashes.build().sorted().toArray());
-        return new Rehearsal(last, sample);
-    }
-
-    private static void offer(List<Row.Document> sample, Row.Document document, long place) {
-        if (document.source().length() > LONGEST_SAMPLED) {
-            return;
-        }
-        if (sample.size() < SAMPLE_ROWS) {
-            sample.add(document);
-        } else if (place < SAMPLE_ROWS) {
-            sample.set((int) place, document);
-        }
+        return new Rehearsal(last, sample.kept());
     }
 
     /** Only the ids whose hashes repeat are ever in memory. */

@@ -13,10 +13,15 @@ import java.util.Optional;
 /** One index of a running cluster, which need not exist yet. */
 record RemoteIndex(RestClient rest, String name) {
     private static final int BAD_REQUEST = 400;
+    private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
 
     /** @param types by dotted name, with the sub-fields */
-    record Description(JsonNode settings, JsonNode mappings, JsonNode aliases, Map<String, String> types) {}
+    record Description(JsonNode settings, JsonNode mappings, JsonNode aliases, Map<String, String> types) {
+        boolean isDynamic() {
+            return mappings.path("dynamic").asBoolean();
+        }
+    }
 
     Optional<Description> describe() {
         RestClient.Response response = rest.get(path());
@@ -59,7 +64,7 @@ record RemoteIndex(RestClient rest, String name) {
         return body.set("mappings", mapping(types));
     }
 
-    private static ObjectNode mapping(Map<String, String> types) {
+    static ObjectNode mapping(Map<String, String> types) {
         ObjectNode mapping = Json.MAPPER.createObjectNode();
         ObjectNode properties = mapping.putObject("properties");
         types.forEach((field, type) -> properties.putObject(field).put("type", type));
@@ -90,7 +95,12 @@ record RemoteIndex(RestClient rest, String name) {
 
     /** The source of the document with that id, with every digit. Empty if the node does not give one just now. */
     Optional<JsonNode> source(String id) {
-        return Optional.of(rest.attempt("GET", path() + "/_doc/" + escape(id), ""))
+        RestClient.Response response = rest.attempt("GET", path() + "/_doc/" + escape(id), "");
+        if (response.status() == FORBIDDEN) {
+            throw new IllegalStateException(
+                    "the id " + id + " is in use, and this user may not read its document to compare; give --replace");
+        }
+        return Optional.of(response)
                 .filter(RestClient.Response::ok)
                 .map(found -> Json.parseExactly(found.body()).path("_source"));
     }

@@ -116,8 +116,10 @@ public final class RestoreCommand implements Callable<Integer> {
     private void fill(Manifest.Index index, BackupFolder folder, Router router, Sent sent) throws IOException {
         var bar = new ProgressBar(index.contents().documents());
         long done = 0;
+        int mapped = 0;
         for (int width : index.widths()) {
-            map(index, width);
+            map(index, mapped, width);
+            mapped = width;
             long before = done;
             var importer = new Importer(router, index.name(), Importer.OnClash.SKIP, bad -> {
                 throw new IllegalStateException("a document of " + index.name() + " was refused: " + bad.reason());
@@ -126,19 +128,20 @@ public final class RestoreCommand implements Callable<Integer> {
                 done += importer.run(rows, count -> bar.show(before + count)).saved();
             }
         }
-        map(index, index.fields().size());
+        map(index, mapped, index.fields().size());
         if (index.mappings() != null) {
             // Only now, since a document may be older than the rule for unmapped fields.
             remote(index).putMapping(index.mappings());
         }
     }
 
-    private void map(Manifest.Index index, int width) {
+    /** Adds these of the fields, in the order that their columns had. */
+    private void map(Manifest.Index index, int from, int to) {
         Map<String, ObjectNode> definitions =
                 index.mappings() == null ? Map.of() : RemoteIndex.fieldsOf(index.mappings());
         ObjectNode mappings = Json.MAPPER.createObjectNode();
         ObjectNode properties = mappings.putObject("properties");
-        index.fields().entrySet().stream().limit(width).forEach(field -> {
+        index.fields().entrySet().stream().limit(to).skip(from).forEach(field -> {
             String name = field.getKey();
             if (index.mappings() == null) {
                 properties.putObject(name).put("type", field.getValue()).put("coerce", false);
@@ -147,6 +150,17 @@ public final class RestoreCommand implements Callable<Integer> {
             } else {
                 String parent = name.substring(0, name.lastIndexOf('.'));
                 String sub = name.substring(parent.length() + 1);
+                if (properties.has(parent)
+                        && !List.copyOf(properties.properties())
+                                .getLast()
+                                .getKey()
+                                .equals(parent)) {
+                    // In one request it would come straight after its parent.
+                    remote(index).putMapping(mappings);
+                    properties.removeAll();
+                }
+                properties.putIfAbsent(
+                        parent, definitions.get(parent).deepCopy().without("fields"));
                 properties
                         .withObjectProperty(parent)
                         .withObjectProperty("fields")

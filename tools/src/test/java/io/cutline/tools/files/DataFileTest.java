@@ -61,6 +61,21 @@ class DataFileTest {
                 arguments(
                         "v\n1/31/2024 1:05 PM\n2/1/2024 23:00:01+01:00\n",
                         "{v=date} {'v':'2024-01-31T13:05:00Z'} {'v':'2024-02-01T22:00:01Z'}"),
+                arguments(
+                        "n\tv\n1\t\"a\"\\nb\\\\t\\t\n\\N\t\n3\tc\\\nd\n",
+                        "{n=long, v=keyword} {'n':1,'v':'\\'a\\'\\nb\\\\t\\t'} {'v':''} {'n':3,'v':'c\\nd'}"),
+                arguments("n\tv\n1\tC:\\Users\\new\n", "{n=long, v=keyword} {'n':1,'v':'C:\\\\Users\\\\new'}"),
+                arguments(
+                        "\"\",\"v\",\"n\"\n\"1\",\"NA\",NA\n\"2\",NA,5\n",
+                        "{row_label=long, v=keyword, n=long} {'row_label':1,'v':'NA'} {'row_label':2,'n':5}"),
+                arguments("\"v\",\"n\"\nNA,1\nZA,2\n", "{v=keyword, n=long} {'v':'NA','n':1} {'v':'ZA','n':2}"),
+                arguments(",v,w\n,1,2\n", "{v=long, w=long} {'v':1,'w':2}"),
+                arguments("v,w\na,1,\nb,,\n", "{v=keyword, w=long} {'v':'a','w':1} {'v':'b'}"),
+                arguments("v,w\na,b\nv,w\nc,d\n", "{v=keyword, w=keyword} {'v':'a','w':'b'} {'v':'c','w':'d'}"),
+                arguments("v;w\n+3.400,50;12 000,5\n", "{v=double, w=double} {'v':3400.50,'w':12000.5}"),
+                arguments("v,w\n\"1,23,456.00\",+5.00\n", "{v=double, w=double} {'v':123456.00,'w':5.00}"),
+                arguments("v,w\n+4930,601 234 567\n", "{v=keyword, w=keyword} {'v':'+4930','w':'601 234 567'}"),
+                arguments("v,2023\na,1\n", "{v=keyword, 2023=long} {'v':'a','2023':1}"),
                 arguments("v\n4 May 2024\n", "{v=date} {'v':'2024-05-04'}"));
     }
 
@@ -81,7 +96,16 @@ class DataFileTest {
                 arguments("n,v\n1,\"1,2\"\n", "line 2 has \"1,2\" in v", "--decimal COMMA", "'v':1.2}"),
                 arguments(
                         "v\n900.5\n#N/A\n10000\n", "line 3 has \"#N/A\"", "--null #N/A", "{v=double} {'v':900.5} {} "),
-                arguments("n\tv\n1\ta\n2\t\\N\n", "line 3", "--null \\N", "{'n':2}"),
+                arguments("n,v\n1,a\n2,\\N\n", "line 3", "--null \\N", "{'n':2}"),
+                arguments("n\tv\n1\ta\n2\tNULL\n", "line 3", "--null NULL", "{'n':2}"),
+                arguments("n\tv\n1\ta\\nb\n", "line 2", "--backslashes", "'v':'a\\nb'"),
+                arguments("n\tv\n1\tC:\\new\n", "line 2", "--no-backslashes", "'v':'C:\\\\new'"),
+                arguments("n,v\n1,\"7\\\" pipe\"\n2,\\N\n", "line: 2", "--backslashes", "'v':'7\\' pipe'} {'n':2}"),
+                arguments("a,1.5\nb,2\n", "line 1 has \"1.5\"", "--columns v,n", "{'v':'a','n':1.5}"),
+                arguments("v,7\nb,2\n", "line 1 has \"7\"", "--type 7=long", "{'v':'b','7':2}"),
+                arguments("v\nEUR 12.50\n3.00 Dr\n", "line 2", "--type v=keyword", "{'v':'EUR 12.50'}"),
+                arguments("v\n3\n12 000\n", "line 3", "--type v=keyword", "{'v':'12 000'}"),
+                arguments("v\n2024.01.31\n", "line 2", "--date-format yyyy.M.d", "{'v':'2024-01-31'}"),
                 arguments("v\n$5\n(7)\n", "line 2 has \"$5\"", "--type v=keyword", "{'v':'$5'}"),
                 arguments("v\n3/4/2024\n", "'d/M/yyyy' or 'M/d/yyyy'", "--date-format d/M/yyyy", "{'v':'2024-04-03'}"),
                 arguments("v\n12/31/99\n", "'M/d/yy'", "--date-format M/d/yy", "{'v':'1999-12-31'}"),
@@ -117,6 +141,12 @@ class DataFileTest {
     }
 
     @Test
+    void aColumnThatTheIndexLacksIsTypedIfThatIsClear() throws IOException {
+        assertThat(readAsDates("v;n;code\n2024-01-06;1.234,5;1E5\n")).endsWith("'n':1234.5,'code':'1E5'}");
+        assertThatIOException().isThrownBy(() -> readAsDates("a,b\nc,d\n")).withMessageContaining("names no field");
+    }
+
+    @Test
     void otherEncodingsAreNamedByTheUser() throws IOException {
         byte[] bytes = "v\nMüller €\n".getBytes(Charset.forName("windows-1252"));
         assertThatIOException()
@@ -130,6 +160,7 @@ class DataFileTest {
         assertThatIOException()
                 .isThrownBy(() -> read("k,v\na,1.5\nb,2\nTotal,3.5\n", ""))
                 .withMessageContaining("line 4 is the total");
+        assertThatIOException().isThrownBy(() -> read("v\tw\n\\N\t\\\\N\n", "")).withMessageContaining("as CSV");
         assertThatIOException().isThrownBy(() -> read("PK\3\4", "")).withMessageContaining("workbook");
     }
 
@@ -145,9 +176,13 @@ class DataFileTest {
     private String read(byte[] bytes, String option, Optional<Map<String, String>> mapped) throws IOException {
         FileOptions options =
                 CommandLine.populateCommand(new FileOptions(), option.isEmpty() ? new String[0] : option.split(" "));
-        DataFile file = DataFile.of(Files.write(dir.resolve("file"), bytes), "-", options, mapped);
+        DataFile file = DataFile.of(
+                Files.write(dir.resolve("file"), bytes),
+                "-",
+                options,
+                mapped.map(types -> new DataFile.Index(types, false)));
         Ids ids = new Ids.ByLine("");
-        Rehearsal.of(file, ids, false);
+        file.rehearse(ids, false);
         var seen = new StringJoiner(" ").add(file.propose().types().toString());
         try (Rows rows = file.open(ids)) {
             for (var row = rows.next(); row.isPresent(); row = rows.next()) {
