@@ -20,7 +20,17 @@ More than one is an `Ambiguity`, which names the line, the value and the option.
 
 So Commons CSV parses the file under each delimiter, and `java.time` each date under each pattern, and our code only counts which fit.
 
-**What it costs.** A CSV file is read three times. A million rows of six columns, into one node on a busy machine, took 26 and 29 s, against 15 and 15 at ba9da66c. The first version took 39 s: it tried
+**Files from the real programs** (PostgreSQL, MySQL, R, pandas and LibreOffice, and handwritten ones in the manner of banks and Excel) found what handwritten variants of one table had not. All of these exited with 0:
+
+- `COPY`'s `\n` and `\\` stayed as two characters, even after the `--null '\N'` that `load` itself asked for. `NULL` and R's `NA` were text in a column of text.
+- A file with no header lost its first row. A header that came again was a row.
+- `+5.00`, `1 234,50`, `EUR 12.50` and `31. Jan 2024` became text, since the survey doubted only a column that had *some* numbers or dates.
+- Under `"dynamic": true` every column became text.
+- A second run with the right `--decimal` said "there already", and kept the wrong values. To put the options in the ids would have doubled the rows, and a sample would miss one changed row.
+
+Still unnoticed: a file of only text with no header, a table parted by spaces, `NA` in unquoted text, and pandas' default JSON, which is one document.
+
+**What it costs.** At first a CSV file was read three times. A million rows of six columns, into one node on a busy machine, took 26 and 29 s, against 15 and 15 at ba9da66c. The first version took 39 s: it tried
 every date pattern on any text of three words, and a regular expression on every plain number. Of 75 ways to save one table, none is misread but for serial days, which stay numbers. Sixteen are refused with their cause.
 Some files that loaded rightly are now asked about, such as one whose only fractions have three places. `COPY`'s rows of nothing but NULLs are passed over with a spreadsheet's empty rows.
 
