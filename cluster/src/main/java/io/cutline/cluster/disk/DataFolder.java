@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * node, node.spare   the format, the node's name and its roster, twice
  * node.probe         one byte, written over and over to time the disk
  * node.vouched       an empty file, unless an earlier build may have grown the cluster from this node alone, unknown to this disk
+ * node.stop          the token of the last clean stop that the metadata was told of
  * state              the newest state of the metadata that the node has had
  * groups/UUID/       a replica of a group
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
@@ -189,6 +190,10 @@ public final class DataFolder implements AutoCloseable {
 
     private IOException refusal(String why) {
         return new IOException("the data folder " + root + " " + why);
+    }
+
+    public Path stopToken() {
+        return root.resolve("node.stop");
     }
 
     public Path storedState() {

@@ -6,6 +6,7 @@ import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.raft.CheckedFile;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
@@ -13,6 +14,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.LastServed;
 import io.cutline.cluster.state.NodeInfo;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,6 +40,7 @@ public final class StartCheck {
     private final MetadataClient metadata;
     private final DataFolder folder;
     private final Supplier<ClusterState> onDisk;
+    private final Set<LastServed> unmatched = ConcurrentHashMap.newKeySet();
 
     /** @param onDisk gives the state that this node has stored */
     public StartCheck(NodeInfo self, MetadataClient metadata, DataFolder folder, Supplier<ClusterState> onDisk) {
@@ -47,7 +51,7 @@ public final class StartCheck {
     }
 
     /** Why the replica must not be opened or made now. */
-    Optional<String> objectionTo(GroupInfo group) throws IOException {
+    Optional<String> objectionTo(GroupInfo group) {
         ReplicaFolder replica = folder.replica(group.id());
         if (group.shardCount() > 0
                 && !replica.exists()
@@ -57,10 +61,7 @@ public final class StartCheck {
             return Optional.of("its node has yet to store the metadata that lists it");
         }
         Optional<LastServed> note = noteOn(group).filter(_ -> replica.has(Mark.WHOLE));
-        if (note.isEmpty()
-                || note.get().vouchesFor(self.transport(), Optional.empty())
-                || (note.get().stop().isPresent()
-                        && note.get().vouchesFor(self.transport(), Optional.of(lastWriteOf(group.id()))))) {
+        if (note.isEmpty() || note.get().vouchesFor(self.transport(), Optional.empty()) || isAsItStopped(note.get())) {
             return Optional.empty();
         }
         return Optional.of(
@@ -72,6 +73,22 @@ public final class StartCheck {
                                         .indexOf(group.id())
                                         .map(IndexInfo::name)
                                         .orElse("")));
+    }
+
+    /** The files of a closed replica stay as they are, so they are not read again for a note that they did not match. */
+    private boolean isAsItStopped(LastServed note) {
+        if (note.stop().isEmpty() || unmatched.contains(note)) {
+            return false;
+        }
+        try {
+            if (note.vouchesFor(self.transport(), Optional.of(lastWriteOf(note.group())))) {
+                return true;
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot tell how far the replica of group {} got: {}", note.group(), e.toString());
+        }
+        unmatched.add(note);
+        return false;
     }
 
     /**
@@ -92,13 +109,15 @@ public final class StartCheck {
     /** Lets the only replicas among these open at any address. They have been serving, and are closed for good. */
     public void noteStop(Set<UUID> closed) {
         try {
-            List<LastServed> notes = new ArrayList<>();
-            for (LastServed note : LastServed.missingFor(self, metadata.state())) {
-                if (closed.contains(note.group())) {
+            List<LastServed> due = LastServed.missingFor(self, metadata.state()).stream()
+                    .filter(note -> closed.contains(note.group()))
+                    .toList();
+            if (!due.isEmpty()) {
+                CheckedFile.write(folder.stopToken(), Long.class, new SecureRandom().nextLong());
+                List<LastServed> notes = new ArrayList<>();
+                for (LastServed note : due) {
                     notes.add(note.stoppedAt(lastWriteOf(note.group())));
                 }
-            }
-            if (!notes.isEmpty()) {
                 metadata.submit(new Command.NoteStops(notes))
                         .orTimeout(NOTE_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
                         .join();
@@ -111,6 +130,9 @@ public final class StartCheck {
     private LastServed.Stop lastWriteOf(UUID group) throws IOException {
         Machine.Position last =
                 LastWrite.in(folder.replica(group).path(), group).orElse(Machine.Position.NONE);
-        return new LastServed.Stop(last.term(), last.index());
+        return new LastServed.Stop(
+                last.term(),
+                last.index(),
+                CheckedFile.read(folder.stopToken(), Long.class).orElse(0L));
     }
 }

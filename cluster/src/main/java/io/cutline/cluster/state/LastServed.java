@@ -1,5 +1,6 @@
 package io.cutline.cluster.state;
 
+import io.cutline.core.wire.Added;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,8 +15,13 @@ import java.util.stream.Stream;
  * @param stop the last write that it had at a clean stop
  */
 public record LastServed(UUID group, String node, String address, int epoch, Optional<Stop> stop) {
-    /** A position in the group's log. */
-    public record Stop(long term, long index) {}
+    /**
+     * A position in the group's log.
+     *
+     * @param token drawn at the stop, and kept on the disk. Two copies that have both served can reach one position by other writes
+     */
+    public record Stop(
+            long term, long index, @Added(tag = 6) long token) {}
 
     /** Whether a replica at that address, whose last write is that, has all that it acknowledged. */
     public boolean vouchesFor(String itsAddress, Optional<Stop> itsLastWrite) {

@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random stories in a {@link HistoryWorld}, which checks each decision as it is made. */
 class HistorySimulationTest {
@@ -43,6 +45,13 @@ class HistorySimulationTest {
                         "start held back",
                         "copy held back",
                         "moved after a clean stop");
+    }
+
+    /** Two rare stories: a node is given a replica after an override has reached it, and two copies of a disk reach one position. */
+    @ParameterizedTest
+    @ValueSource(longs = {2021, 41951})
+    void norInTheseStories(long seed) {
+        assertThat(new Story(seed, List.of(Fault.values())).run()).contains("override");
     }
 
     /** A start that is held back goes on once the nodes are back. */

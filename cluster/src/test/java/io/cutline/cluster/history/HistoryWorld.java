@@ -48,6 +48,7 @@ final class HistoryWorld {
 
     static final class Disk {
         Roster roster;
+        long stopToken;
         ClusterState stored = ClusterState.EMPTY;
         Optional<Log> log = Optional.empty();
         Optional<LossPlan> plan = Optional.empty();
@@ -60,6 +61,7 @@ final class HistoryWorld {
         Disk copy() {
             Disk copy = new Disk(roster);
             copy.stored = stored;
+            copy.stopToken = stopToken;
             copy.log = log;
             copy.plan = plan;
             copy.replicas.putAll(replicas);
@@ -140,6 +142,7 @@ final class HistoryWorld {
     private final Map<UUID, List<Write>> acknowledged = new HashMap<>();
     private final Set<UUID> emptiedByOperator = new HashSet<>();
     private long terms;
+    private long stops;
     private int writes;
 
     HistoryWorld(long seed) {
@@ -324,10 +327,11 @@ final class HistoryWorld {
     }
 
     private static LastServed.Stop lastWrite(Node node, UUID group) {
-        return new LastServed.Stop(1, node.disk.replicas.get(group).size());
+        return new LastServed.Stop(1, node.disk.replicas.get(group).size(), node.disk.stopToken);
     }
 
     void stopCleanly(Node node, Leader leader) {
+        node.disk.stopToken = ++stops;
         leader.log(
                 new Command.NoteStops(LastServed.missingFor(node.info(), leader.state).stream()
                         .filter(note -> node.disk.replicas.containsKey(note.group()))
