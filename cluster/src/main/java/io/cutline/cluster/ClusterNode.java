@@ -318,6 +318,11 @@ public final class ClusterNode implements AutoCloseable {
         }
     }
 
+    /** Whether its groups have admitted it, and it has seen to whatever else it found in its folder. */
+    boolean hasSettledIn() {
+        return replicaManager.isAdmitted();
+    }
+
     /** Stops with no hand-over and no checkpoint, much as a crash would. */
     void halt() {
         if (!closed.getAndSet(true)) {

@@ -198,6 +198,7 @@ class ForgottenStartTest {
     /** A file in the place of its folder keeps the group from starting. */
     static GroupInfo createUnstarted(TestCluster cluster, String name, int host) throws IOException {
         GroupInfo group = GroupInfo.unstarted(UUID.randomUUID(), 0, 1, List.of(TestCluster.name(host)));
+        eventually().until(cluster.node(host)::hasSettledIn);
         Files.createFile(cluster.folder(host, group));
         var index = new IndexInfo(
                 name, UUID.randomUUID(), 0, false, new IndexSettings(1, 0, 1), TestCluster.MAPPING, List.of(group));

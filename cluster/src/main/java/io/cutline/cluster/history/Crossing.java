@@ -40,12 +40,12 @@ record Crossing(String self, ClusterState own, ClusterState theirs, Collection<U
 
     /**
      * Whether their override counted on this node, and nothing since can have left a replica behind: no client has changed their
-     * state, and its own history has given it no other.
+     * state, and its own history has not gone on.
      */
     boolean isExpected() {
         History history = theirs.history();
         return history.lastLoss().present().contains(self)
-                && theirs.ancestry().keepsPlacementsOf(own.ancestry())
+                && theirs.ancestry().contains(own.ancestry().tip())
                 && history.changed().version() == history.lastLoss().firstVersion();
     }
 

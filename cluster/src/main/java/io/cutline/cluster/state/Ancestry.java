@@ -33,11 +33,6 @@ public record Ancestry(long version, History history) {
         return contains(other.changed());
     }
 
-    /** Whether this state has those, and also knows of every place where the other has put a replica. */
-    public boolean keepsPlacementsOf(Ancestry other) {
-        return contains(other.placed());
-    }
-
     /** An earlier build did not say what its changes were, so each counts as a client's. */
     private Point changed() {
         return history.reigns().isEmpty() ? tip() : history.changed();

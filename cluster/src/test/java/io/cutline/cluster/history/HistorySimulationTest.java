@@ -47,9 +47,9 @@ class HistorySimulationTest {
                         "moved after a clean stop");
     }
 
-    /** Two rare stories: a node is given a replica after an override has reached it, and two copies of a disk reach one position. */
+    /** Rare stories: a node that an override reached takes writes on a fork (twice), and two copies of a disk reach one position. */
     @ParameterizedTest
-    @ValueSource(longs = {2021, 41951})
+    @ValueSource(longs = {2021, 43421, 41951})
     void norInTheseStories(long seed) {
         assertThat(new Story(seed, List.of(Fault.values())).run()).contains("override");
     }
