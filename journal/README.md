@@ -28,6 +28,8 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Forming a cluster](forming-a-cluster.md)
 - [Deleting an index](deleting-an-index.md). *Partly reversed: writes too came to need a lease.*
 - [A lease on writes, which every forced act waits out](write-lease.md)
+- [Histories of the metadata, which never merge by themselves](histories.md)
+- [Starts that are in doubt](starts-in-doubt.md)
 - [Files that rot while a node runs](rotting-files.md)
 - [Stopping and starting with many shard copies](many-copies.md). *Partly reversed: checkpoints were then paced in [recovery-under-load](recovery-under-load.md).*
 - [Recovery under load](recovery-under-load.md)

@@ -35,3 +35,5 @@ be told apart (`OnlyVoterTest.expectedToFailASoleSeed…`). A node learns that i
 The refusal was attacked later, on real processes. A single node, one that grew, and one that shrank from three by the manual's steps all started. The seed of a two-node cluster of f5f98ea was refused, as it should be.
 But a survivor that was killed just after `accept-metadata-loss` could start neither way. Its metadata was already moving back to the dead nodes, so as its own only seed it refused, and with their addresses an only voter waits for them.
 A node that may be the only voter is now spared (`DiscoveryTest.anOnlyVoterThatWasAbout…`, which failed before). So a seed that an older build left halfway through growing is refused only at its next start.
+
+**Later.** What was left is closed: such a node need not go on, and [waits for one command](starts-in-doubt.md).

@@ -45,3 +45,5 @@ When the first survivor returned, an index that had been created since was set a
 every assertion that `AcceptedLossTest` had at bcb5404 was still there. The story after a loss is newer than that, and CI runs 80 of its 1,000 seeds.
 
 **Attacked.** With right clocks, the script passed again, and the eras rose through five losses in four minutes on real nodes, four of them interrupted by a survivor's pause. Cut ids rose with them. Wrong clocks were only read. Nothing was found.
+
+**Later.** The argument above is right, but the two need no order. [Histories](histories.md) are compared by descent, and the era only seeds numbers.

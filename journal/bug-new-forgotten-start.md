@@ -30,3 +30,5 @@ which among three nodes takes an operator.
 
 **Attacked.** The note in `left/` was tried on five real nodes. A node was drained of its new groups, three old disks took the metadata back to before their start, and that loss was accepted. Both indices stayed red and said why,
 and stayed red with that node killed, and then another. The case of the deposed leader above was only read, and looks impossible: a node's first state comes from a leader that a quorum has just confirmed.
+
+**Later.** What was left is closed: such a group [waits for every listed node](starts-in-doubt.md).

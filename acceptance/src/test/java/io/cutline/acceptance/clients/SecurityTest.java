@@ -165,6 +165,8 @@ class SecurityTest {
                 "DELETE /_nodes/n0",
                 "POST /_cluster/_init",
                 "POST /_cluster/_accept_metadata_loss",
+                "POST /_cluster/_rejoin",
+                "POST /_cluster/_confirm_alone",
                 "GET /_security/user",
                 "PUT /_security/user/owner",
                 "DELETE /_security/user/reader");
