@@ -31,14 +31,14 @@ final class CancellationToken implements AutoCloseable {
 
     /** @param timeout zero for none */
     CancellationToken(Scheduler scheduler, Duration timeout) {
-        this(scheduler, timeout, Optional.empty());
+        this(scheduler, timeout, Optional.empty(), Duration.ZERO);
     }
 
-    /** @param byRole ends the statement that long after now, whatever {@link #limitTo} is told */
-    CancellationToken(Scheduler scheduler, Duration timeout, Optional<Limit> byRole) {
+    /** @param byRole ends the statement that long after it began, which was {@code spent} ago, whatever {@link #limitTo} is told */
+    CancellationToken(Scheduler scheduler, Duration timeout, Optional<Limit> byRole, Duration spent) {
         this.scheduler = scheduler;
         this.byRole = byRole;
-        startNanos = scheduler.nanoTime();
+        startNanos = scheduler.nanoTime() - spent.toNanos();
         limitTo(timeout, STATEMENT_TIMEOUT);
     }
 

@@ -60,7 +60,8 @@ final class Queries implements QueryResult.Owner {
         active = new CancellationToken(
                 host.scheduler(),
                 timeout.isZero() ? timeout : left,
-                host.caller().limit(Limit.Resource.STATEMENT_TIMEOUT));
+                host.caller().limit(Limit.Resource.STATEMENT_TIMEOUT),
+                spent);
         return active;
     }
 
