@@ -2,7 +2,7 @@
 
 ## The problem
 
-A subquery becomes a join, which computes it for more rows than reach it. [Eight rounds of guards](bug-14-guarded-subqueries.md) left eleven statements of `repro/subqueries_past_their_guards.py` failing where PostgreSQL gives rows.
+A subquery becomes a join, which computes it for more rows than reach it. [Many rounds of guards](bug-14-guarded-subqueries.md) left eleven statements of `repro/subqueries_past_their_guards.py` failing where PostgreSQL gives rows.
 The last round had to be undone: to guard against overflow made products of ordinary joins. Every guard is paid for by the statements that would not have failed.
 
 ## The options
@@ -45,7 +45,7 @@ The last row is what the fourth option would have cost for all of them: 70 µs a
 
 ## Wrong guesses
 
-- That a statement of the script fails on any data. Whether the first run fails depends on which side of a join is built, and two tests at first passed without a second run. They now carry a condition that is sure to fail, and `EXPLAIN ANALYZE` shows that it does.
+- That a statement of the script fails on any data. Whether the first run fails depends on which side of a join is built, and one test at first passed without a second run. Such tests now carry a condition that is sure to fail, and `EXPLAIN ANALYZE` shows that it does.
 - That subqueries which cannot fail could stay joins throughout. The copy of the outer rows that makes their domain loses the conditions above it, and can fail itself.
 
 ## Set functions and windows

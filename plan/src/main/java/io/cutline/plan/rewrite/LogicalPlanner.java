@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Plans a bound query. */
 public final class LogicalPlanner {
@@ -24,12 +25,13 @@ public final class LogicalPlanner {
 
     private Plan whole(Node query) {
         Unit main = new Unit(query);
-        Plan body = main.trimmer.trim(main.body);
+        Plan body = main.trimmed(main.trimmer::trim);
         Plan[] trimmed = new Plan[routines.size()];
         // A routine calls only those before it, so what is wanted of each is known by its turn.
         for (int id = trimmed.length - 1; id >= 0; id--) {
             Unit routine = routines.get(id);
-            trimmed[id] = routine.around(routine.trimmer.trimRoutine(id, routine.body), List.of());
+            int number = id;
+            trimmed[id] = routine.around(routine.trimmed(plan -> routine.trimmer.trimRoutine(number, plan)), List.of());
         }
         return main.around(body, List.of(trimmed));
     }
@@ -49,11 +51,17 @@ public final class LogicalPlanner {
             body = planTree(tree);
         }
 
-        Plan around(Plan trimmedBody, List<Plan> itsRoutines) {
+        /** Trims the body, and then the shared plans. Only after both is it known what this wants of its routines. */
+        Plan trimmed(UnaryOperator<Plan> trim) {
+            Plan trimmedBody = trim.apply(body);
             // As with routines.
             for (int id = shared.size() - 1; id >= 0; id--) {
                 shared.set(id, trimmer.trimShared(id, shared.get(id)));
             }
+            return trimmedBody;
+        }
+
+        Plan around(Plan trimmedBody, List<Plan> itsRoutines) {
             return subqueries.isEmpty() && shared.isEmpty() && itsRoutines.isEmpty()
                     ? trimmedBody
                     : new Plan.With(subqueries, shared, trimmedBody, itsRoutines);
