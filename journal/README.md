@@ -7,6 +7,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 ## The cut and its readers
 
 - [The cut](cut.md). *Partly reversed: the hold is capped in [slow-nodes](slow-nodes.md).*
+- [A second clock](second-clock.md)
 - [Readers as of a number](readers-as-of-a-number.md)
 - [Slow nodes and broken links](slow-nodes.md). *Partly reversed: its view of peers was merged with the others in [peer-health](peer-health.md).*
 - [A thousand nodes, apart from their queries](control-plane.md)
@@ -34,6 +35,8 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Stopping and starting with many shard copies](many-copies.md). *Partly reversed: checkpoints were then paced in [recovery-under-load](recovery-under-load.md).*
 - [Recovery under load](recovery-under-load.md)
 - [Tagged encodings](tagged-encodings.md)
+- [Reading format 4, and stamping it](format-5.md)
+- [Known losses, and keeping what is sound](known-losses.md)
 - [Rolling upgrades](rolling-upgrade.md). *Built, and left out.*
 - [Merging the shelved engine](merging-the-engine.md)
 - [Loading files as people save them](loading-files.md)
@@ -126,10 +129,10 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 - 2: [A replaced node that wakes voted beside its replacement](bug-02-woken-predecessor.md)
 - 3: [Accepting a loss deleted replicas that were still opening](bug-03-override-deletes-intact-replicas.md)
 - 4: [A sole seed with an old disk acknowledged writes that were lost](bug-04-sole-seed.md)
-- 5: [One flipped byte dropped every later write](bug-05-flaw-in-the-last-log-file.md)
+- 5: [One flipped byte dropped every later write](bug-05-flaw-in-the-last-log-file.md). *Its rest is closed in [known-losses](known-losses.md).*
 - 6: [Loading a file changed values and dropped rows](bug-06-load-changes-rows.md)
 - 7: [Commands acted on another cluster or folder](bug-07-commands-on-another-cluster.md)
-- 8a: [Two lost disks were a silent loss](bug-08a-two-lost-disks.md)
+- 8a: [Two lost disks were a silent loss](bug-08a-two-lost-disks.md). *Continued in [known-losses](known-losses.md).*
 - 8b: [An accepted loss allowed writes to one disk for good](bug-08b-one-disk-after-an-accepted-loss.md)
 - 8c: [Cut-off nodes take writes to an index whose deletion was forced](bug-08c-forced-deletion.md)
 - 8d: [`init` could found a second cluster](bug-08d-second-cluster.md)
@@ -141,7 +144,7 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 - 13: [SQL that differed from PostgreSQL in silence](bug-13-sql-differs-from-postgres.md)
 - 14: [Guarded subqueries failed for rows that never reached them](bug-14-guarded-subqueries.md), and [a second run in place of more guards](second-runs.md)
 - 15a: [Two accepted losses of the metadata gave the same cut ids](bug-15a-two-losses-of-metadata.md)
-- 15b: [A suspended machine's cuts and lease did not age](bug-15b-suspended-machine.md)
+- 15b: [A suspended machine's cuts and lease did not age](bug-15b-suspended-machine.md). *Partly reversed in [second-clock](second-clock.md).*
 - 15c: [`refresh=wait_for` gave up in silence](bug-15c-refresh-gives-up-in-silence.md)
 - 16: [A client with no password ended a secured node](bug-16-strangers-requests.md)
 - 17: [A deleted user, or an old password, kept its rights in a request that it had begun](bug-17-held-requests.md)
