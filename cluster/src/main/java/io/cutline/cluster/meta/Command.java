@@ -353,8 +353,9 @@ public sealed interface Command {
     record Freeze(Fences.Freeze freeze, AcceptLoss planned) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
-            planned.applyTo(state);
-            return state.withFences(state.fences().with(freeze));
+            ClusterState frozen = state.withFences(state.fences().with(freeze));
+            planned.under(freeze).applyTo(frozen);
+            return frozen;
         }
     }
 

@@ -108,11 +108,12 @@ class ForcedActsTest {
         ClusterState before = state;
         see(at("a", "elsewhere"));
         state = state.withLastServed(LastServed.between(before, state));
-        Command late = new Command.AcceptLoss("t", List.of(), List.of());
+        var late = new Command.AcceptLoss("t", List.of(), List.of());
         assertThatThrownBy(() -> apply(late)).hasMessageContaining("may have taken writes");
 
-        apply(new Command.EndLeases(state.fences().lapsing()));
-        apply(late);
+        var freeze = new Fences.Freeze(FREEZE.id(), "t", FREEZE.groups(), List.of());
+        apply(new Command.Freeze(freeze, late));
+        apply(late.under(freeze));
         assertThat(state.requireIndex("t").epoch()).isEqualTo(1);
     }
 
