@@ -90,3 +90,16 @@ Only the last was built. It deleted `Instants`, the reading of parameters by wha
 - An untyped literal or parameter no longer makes a plan depend on the zone, since it is read at each run. A typed `timestamp '...'` does.
 
 **Evidence.** PostgreSQL's twin tables have `timestamptz` columns, and both get the same text in seven zones. The random joins and the repeated queries, which reach views, run every other query in `America/St_Johns`.
+
+**Cost.** `sum` over a million documents of one year, in two shards on one node with 4 cores of a busy machine, in Berlin, with the cache off. Medians in ms, from one run each.
+The later build also has the new engine, so this shows what became slower, and not what this change gained.
+
+| | ba9da66c | after |
+| --- | ---: | ---: |
+| `at >=` an untyped literal, a `date`, a `timestamp`, a `timestamptz` (1% of the rows) | 6.8, 5.9, 6.2, 5.9 | 4.3, 4.5, 3.6, 3.0 |
+| `at::timestamp >=` | 6.3 | 6.3 |
+| `at::date =` | 45 | 4.5 |
+| `GROUP BY date_trunc('day', at)` | 107 | 77 |
+| `GROUP BY date_trunc('hour', at)` | 101 | 228 |
+
+The last looked up the zone's offset twice for each row. It does so once since, which was not timed. In UTC it took 113.

@@ -5,7 +5,6 @@ import io.cutline.core.data.Interval;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Numerics;
-import io.cutline.core.expr.value.Regex;
 import io.cutline.core.expr.value.RegexSearch;
 import io.cutline.core.expr.value.ValueBudget;
 import io.cutline.core.expr.value.Values;
@@ -16,6 +15,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** The values that a function such as {@code unnest} gives for one row. They are made only as they are taken. */
@@ -41,9 +41,12 @@ public final class SetFunctions {
     }
 
     private static Iterator<SqlArray> matches(String text, String pattern, String flags, ValueBudget budget) {
-        long patternBytes = Regex.bytesToSearch(pattern);
-        RegexSearch.Matches matches = RegexSearch.compile(pattern, flags, true, budget::cover)
-                .in(text, 1, bytes -> budget.cover(patternBytes + bytes));
+        AtomicLong patternBytes = new AtomicLong();
+        RegexSearch search = RegexSearch.compile(pattern, flags, true, bytes -> {
+            budget.cover(bytes);
+            patternBytes.set(bytes);
+        });
+        RegexSearch.Matches matches = search.in(text, 1, bytes -> budget.cover(patternBytes.get() + bytes));
         return Stream.generate(() -> matches.next() ? matches.groups() : null)
                 .takeWhile(Objects::nonNull)
                 .limit(flags.contains("g") ? Long.MAX_VALUE : 1)

@@ -50,7 +50,10 @@ public final class NumberTemplate {
                 .collect(Collectors.joining())
                 .split("\\.", -1);
         List<String> signs = parts.stream().filter(SIGNS::contains).toList();
-        if (digits.length > 2 || signs.size() > 1) {
+        boolean prAfterMi = signs.contains("MI") && signs.lastIndexOf("PR") > signs.indexOf("MI");
+        if (signs.size() > 1 && !signs.contains("S") && !prAfterMi) {
+            throw unsupported("a second sign");
+        } else if (digits.length > 2 || signs.size() > 1) {
             throw ErrorCode.SYNTAX_ERROR.error("a template may have only one decimal point and one sign");
         }
         whole = digits[0];
@@ -113,6 +116,8 @@ public final class NumberTemplate {
                 || (!whole.isEmpty()
                         && parts.subList(0, parts.indexOf("S")).stream().noneMatch(NumberTemplate::isOfNumber));
         StringBuilder text = new StringBuilder();
+        // A zero that is there only so that the point does not stand alone takes no comma.
+        boolean bareZero = digits.strip().equals("0.") && !whole.contains("0");
         int place = 0;
         int numberEnd = -1;
         for (String part : parts) {
@@ -131,6 +136,7 @@ public final class NumberTemplate {
                         switch (part) {
                             case "," ->
                                 numberEnd >= 0
+                                                && !bareZero
                                                 && digits.charAt(Math.min(place, digits.length()) - 1) != '.'
                                                 && place <= digits.length()
                                         ? ","

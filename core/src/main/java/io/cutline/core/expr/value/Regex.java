@@ -7,10 +7,13 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The regular expressions that mean the same in PostgreSQL and in RE2, whose matching takes linear time. The others are
@@ -91,16 +94,19 @@ public final class Regex {
 
     /**
      * For finding where the matches are. PostgreSQL takes the longest, or the shortest if the first quantifier is not greedy. RE2 can
-     * do the first. Its usual choice is the second if no quantifier is greedy and there is no alternative.
+     * do the first. Its usual choice is the second if no quantifier is greedy and the pattern is flat: it has no alternative,
+     * and repeats only single characters. Only for a flat pattern are its groups sure to be PostgreSQL's too.
      */
-    static Regex forSearch(String pattern, boolean ignoreCase, LongConsumer room) {
+    static RegexSearch forSearch(String pattern, boolean ignoreCase, LongConsumer room) {
         long bytes = bytesToSearch(pattern);
         room.accept(bytes);
         Effort.spend(bytes);
         int quantifiers = 0;
         int lazy = 0;
+        boolean flat = true;
         String last = "";
         for (var item = ITEM.matcher(pattern); item.find(); last = item.group()) {
+            flat &= !item.group().equals("|") && !(last.equals(")") && QUANTIFIER.matches(item.group()));
             if (item.group().equals("?") && QUANTIFIER.matches(last)) {
                 lazy++;
             } else if ("*+?|".contains(item.group())
@@ -109,16 +115,45 @@ public final class Regex {
                 quantifiers++;
             }
         }
-        if (lazy > 0 && lazy < quantifiers) {
+        if (lazy > 0 && (lazy < quantifiers || !flat)) {
             throw unsupported(pattern);
         }
         Pattern compiled = parse(pattern, ignoreCase, lazy == 0 ? Pattern.LONGEST_MATCH : 0);
         // Each thread of a match copies its groups.
-        return new Regex(compiled, ignoreCase, size(pattern) * (1 + compiled.groupCount() / 8));
+        Regex regex = new Regex(compiled, ignoreCase, size(pattern) * (1 + compiled.groupCount() / 8));
+        return new RegexSearch(
+                regex,
+                flat || compiled.groupCount() == 0 ? null : new RegexGroups(items(pattern)),
+                more -> room.accept(bytes + more));
+    }
+
+    /**
+     * A part of this pattern, for a part of a text.
+     *
+     * @param atStart whether that begins where the text does, so that {@code ^} can match. Likewise {@code atEnd}
+     */
+    Regex part(String pattern, boolean atStart, boolean atEnd) {
+        String anchored = items(pattern).stream()
+                .map(item -> (item.equals("^") && !atStart) || (item.equals("$") && !atEnd) ? "[^\\d\\D]" : item)
+                .collect(Collectors.joining());
+        return new Regex(parse(anchored, ignoreCase, Pattern.LONGEST_MATCH), ignoreCase, stepsPerChar);
+    }
+
+    /** The most that a {@link #part} takes. */
+    long bytesOfAPart() {
+        return stepsPerChar * 3 * BYTES_PER_INSTRUCTION;
+    }
+
+    private static List<String> items(String pattern) {
+        List<String> items = new ArrayList<>();
+        for (var item = ITEM.matcher(pattern); item.find(); ) {
+            items.add(item.group());
+        }
+        return items;
     }
 
     /** The most that it takes to compile a pattern and to find its groups. */
-    public static long bytesToSearch(String pattern) {
+    private static long bytesToSearch(String pattern) {
         long groups = pattern.chars().filter(c -> c == '(').count();
         return size(pattern) * (2 * BYTES_PER_INSTRUCTION + BYTES_PER_GROUP * groups);
     }
@@ -127,15 +162,15 @@ public final class Regex {
     public boolean isIn(String text) {
         long mostSteps = stepsPerChar * text.length();
         if (mostSteps > UNCOUNTED_STEPS) {
-            return matcher(text).find();
+            return matcher(withoutFoldingSigns(text)).find();
         }
         Effort.spend(mostSteps);
         return compiled.matcher(withoutFoldingSigns(text)).find();
     }
 
-    /** Each of its searches may read on to the end of the text, so all are counted. Take only places from it, and no text. */
-    Matcher matcher(String text) {
-        return compiled.matcher(new Counted(withoutFoldingSigns(text), stepsPerChar));
+    /** Each of its searches may read on to the end of the text, so all are counted. The text must be {@link #withoutFoldingSigns}. */
+    Matcher matcher(CharSequence text) {
+        return compiled.matcher(new Counted(text, stepsPerChar));
     }
 
     /** Raises the pattern's error, if that can be found in little memory. */
@@ -163,18 +198,13 @@ public final class Regex {
     }
 
     private static boolean hasBrokenRange(String pattern) {
-        if (pattern.contains("[") && pattern.contains("-")) {
-            for (var item = ITEM.matcher(pattern); item.find(); ) {
-                if (item.group().startsWith("[") && !HAS_SOUND_RANGES.test(item.group())) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return pattern.contains("[")
+                && pattern.contains("-")
+                && items(pattern).stream().anyMatch(item -> item.startsWith("[") && !HAS_SOUND_RANGES.test(item));
     }
 
     /** RE2 takes the Kelvin sign for a k and the long s for an s. To a pattern in ASCII, any other sign beyond it is as good. */
-    private String withoutFoldingSigns(String text) {
+    String withoutFoldingSigns(String text) {
         return ignoreCase ? text.replace('\u212A', '\u00A7').replace('\u017F', '\u00A7') : text;
     }
 
@@ -236,7 +266,7 @@ public final class Regex {
     }
 
     /** A text that spends as it is read. The matcher may run every instruction for each character. */
-    private record Counted(String text, long size) implements CharSequence {
+    private record Counted(CharSequence text, long size) implements CharSequence {
         @Override
         public char charAt(int index) {
             Effort.spend(size);
@@ -255,7 +285,7 @@ public final class Regex {
 
         @Override
         public String toString() {
-            return text;
+            return text.toString();
         }
     }
 

@@ -4,15 +4,26 @@ import com.google.re2j.Matcher;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.SqlArray;
+import java.nio.CharBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
-/** A compiled regular expression, and what the {@code regexp_} functions make of its matches. Places count from 1. */
+/** A compiled regular expression, and what the {@code regexp_} functions make of its matches. Places count from 1. For one thread. */
 public final class RegexSearch {
-    private final Regex regex;
+    private record Part(String pattern, boolean atStart, boolean atEnd) {}
 
-    private RegexSearch(Regex regex) {
+    private final Regex regex;
+    private final RegexGroups sharing;
+    private final LongConsumer roomForParts;
+    private final Map<Part, Regex> parts = new HashMap<>();
+
+    /** @param sharing null if the matcher's own groups are right */
+    RegexSearch(Regex regex, RegexGroups sharing, LongConsumer roomForParts) {
         this.regex = regex;
+        this.sharing = sharing;
+        this.roomForParts = roomForParts;
     }
 
     /**
@@ -28,7 +39,15 @@ public final class RegexSearch {
                 throw ErrorCode.BAD_REQUEST.error("invalid regular expression option: \"", (char) flag, "\"");
             }
         });
-        return new RegexSearch(Regex.forSearch(pattern, flags.lastIndexOf('i') > flags.lastIndexOf('c'), room));
+        return Regex.forSearch(pattern, flags.lastIndexOf('i') > flags.lastIndexOf('c'), room);
+    }
+
+    private Regex compiled(Part part) {
+        return parts.computeIfAbsent(part, _ -> {
+            roomForParts.accept((parts.size() + 1L) * regex.bytesOfAPart());
+            Effort.spend(regex.bytesOfAPart());
+            return regex.part(part.pattern, part.atStart, part.atEnd);
+        });
     }
 
     public Matches in(String text, long start, ValueBudget budget) {
@@ -38,14 +57,19 @@ public final class RegexSearch {
     /** The matches in one text, which do not overlap. */
     public final class Matches {
         private final String text;
+        private final String searched;
         private final Matcher matcher;
         private final ValueBudget budget;
         private int from;
 
+        /** Those of this match's groups, once they have been shared out. */
+        private int[] places;
+
         private Matches(String text, long start, ValueBudget budget) {
             this.text = text;
             this.budget = budget;
-            matcher = regex.matcher(text);
+            searched = regex.withoutFoldingSigns(text);
+            matcher = regex.matcher(searched);
             from = start == 1
                     ? 0
                     : start - 1 > Strings.length(text)
@@ -59,6 +83,7 @@ public final class RegexSearch {
                 from = text.length() + 1;
                 return false;
             }
+            places = null;
             from = matcher.end();
             if (from == matcher.start()) {
                 from += from < text.length() ? Character.charCount(text.codePointAt(from)) : 1;
@@ -73,7 +98,29 @@ public final class RegexSearch {
                     return false;
                 }
             }
-            return group <= Math.max(1, matcher.groupCount()) && matcher.start(index(group)) >= 0;
+            return group <= Math.max(1, matcher.groupCount()) && start(index(group)) >= 0;
+        }
+
+        private int start(int group) {
+            return group == 0 || sharing == null ? matcher.start(group) : places()[2 * group];
+        }
+
+        private int end(int group) {
+            return group == 0 || sharing == null ? matcher.end(group) : places()[2 * group + 1];
+        }
+
+        private int[] places() {
+            if (places == null) {
+                places = sharing.places(this::longest, matcher.start(), matcher.end());
+            }
+            return places;
+        }
+
+        private int longest(String pattern, int start, int limit) {
+            int end = limit < text.length() && Character.isLowSurrogate(text.charAt(limit)) ? limit - 1 : limit;
+            Matcher found = compiled(new Part(pattern, start == 0, end == text.length()))
+                    .matcher(CharBuffer.wrap(searched, start, end));
+            return found.lookingAt() ? start + found.end() : -1;
         }
 
         private int index(long group) {
@@ -81,13 +128,13 @@ public final class RegexSearch {
         }
 
         public String group(long group) {
-            int start = matcher.start(index(group));
-            return start < 0 ? null : text.substring(start, matcher.end(index(group)));
+            int start = start(index(group));
+            return start < 0 ? null : text.substring(start, end(index(group)));
         }
 
         /** Of a group's first character, or of the one after its last. */
         public long place(long group, boolean after) {
-            return 1L + text.codePointCount(0, after ? matcher.end(index(group)) : matcher.start(index(group)));
+            return 1L + text.codePointCount(0, after ? end(index(group)) : start(index(group)));
         }
 
         /** The groups of this match, or the match itself if the pattern has none. */
@@ -134,8 +181,8 @@ public final class RegexSearch {
                 int group = "&123456789".indexOf(escaped);
                 if (group < 0) {
                     append(result, replacement, i, i + 1);
-                } else if (group <= matcher.groupCount() && matcher.start(group) >= 0) {
-                    append(result, text, matcher.start(group), matcher.end(group));
+                } else if (group <= matcher.groupCount() && start(group) >= 0) {
+                    append(result, text, start(group), end(group));
                 }
                 i += group >= 0 || escaped == '\\' ? 1 : 0;
             }

@@ -73,8 +73,9 @@ public final class Zone {
 
     /** A unit shorter than a day keeps the instant's offset, so an hour that the clocks repeat stays two hours. */
     public long truncate(Unit unit, long instant) {
-        long start = Times.truncate(unit, toLocal(instant));
-        return unit.micros > 0 ? shift(start, -offsetSeconds(instant)) : toInstant(start);
+        long offset = offsetSeconds(instant);
+        long start = Times.truncate(unit, shift(instant, offset));
+        return unit.micros > 0 ? shift(start, -offset) : toInstant(start);
     }
 
     static long shift(long timestamp, long seconds) {

@@ -40,4 +40,23 @@ class TemplatesAndPatternsTest {
     void aDashAtEitherEndIsACharacter(String pattern) {
         assertThat(Regex.compile(pattern, false, _ -> {}).isIn("-")).isTrue();
     }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "abc; (a|ab)(.*); [ab, c]",
+                "bbbc; ([ab]+)+; [b]",
+                "bbbc; ([ab]+)*; [bbb]",
+                "ab; ((a)|b)*; [b, null]",
+                "abcd; (?:ab)?(?:abc)?(.*); [d]",
+                "aa; (a)(?:^(a)|(a)); [a, null, a]",
+                "http://www.example.org/x; ^(?:https?://)?(?:www\\.)?([^/]+); [example.org]"
+            })
+    void fromTheLeftEachPartOfAPatternTakesTheMostThatItCan(String text, String pattern, String groups) {
+        RegexSearch.Matches matches =
+                RegexSearch.compile(pattern, "", false, _ -> {}).in(text, 1, _ -> {});
+        assertThat(matches.next()).isTrue();
+        assertThat(matches.groups()).hasToString(groups);
+    }
 }
