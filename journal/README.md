@@ -98,6 +98,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Cursors, savepoints and cancelling](cursors-and-cancelling.md)
 - [The system catalog](catalog.md)
 - [Time zones](time-zones.md)
+- [What the groups of a regular expression capture](groups-of-a-match.md)
 - [The console](console.md)
 - [Backup, and loading files](backup.md)
 - [Security](security.md)
