@@ -29,9 +29,21 @@ what it was, and a statement that names it fails, as one does for an index that 
 **The price.** Queries through an alias wait for the next cut when it changes, and so do those through the index's other aliases. `POST /_aliases` waits for that cut before it answers, so later queries do not.
 That also keeps one client who moves an alias in a loop from starving its readers. Several such clients could, until the readers time out. Queries that name an index never wait.
 
+## Measured
+
+Three nodes shared four cores of a busy machine. One client moved an alias 40 times in a row, each time through another node, while a reader on each node joined through it and noted each answer's cut. One run each:
+
+| | answers | that differed from an earlier one at the same cut | median | p99 | a move's median |
+| --- | --- | --- | --- | --- | --- |
+| the rule turned off | 2,910 | 333 | 14 ms | 81 ms | 0.42 s |
+| as built | 915 | 0 | 24 ms | 337 ms | 0.42 s |
+
+With the rule off, `alias_shows_half_loaded_index.py` said `ok` all the same: the move's wait for a cut is enough for a client that asks only afterwards. So `OpenSearchConventionsTest` reads during the moves, and fails without the rule.
+
 ## Found on the way
 
 - An alias of two indices passed for the one that the user might read, since the other had been filtered out of the metadata. It is hidden with the index now.
+- `"is_write_index": false` was taken for no word at all, so an alias that was meant for reading took writes.
 - Admission of bulks went by the name that was sent, so an alias had no window and was never refused.
 - A write through an alias needs the metadata's lease, since nothing fences the old index. One that is under way during a move may go to either index, and its reply says which. Making the move wait for such writes
   would tie it to the slowest shard, and failing the write afterwards would have clients write it twice.
