@@ -11,6 +11,13 @@ SELECT d::timestamp, d, d > timestamp '2024-02-01', d + interval '1 hour' FROM (
 SELECT qty::bigint + 1, qty::bigint > 4 FROM sales GROUP BY ROLLUP (qty::bigint, qty)
 SELECT qty > 4.5 FROM sales GROUP BY ROLLUP (qty::numeric)
 SELECT part - id, grouping(part - id) FROM sales GROUP BY ROLLUP (part - id)
+SELECT qty::float8, qty, qty > 2.5::float8, qty::text, qty || 'x', concat(qty), to_json(qty)::text, format('%s', qty) FROM sales GROUP BY CUBE (1, 2, 4)
+
+-- Nor is a key found in what another construct is made of here
+SELECT qty = 3, qty, CASE qty WHEN 3 THEN 1 ELSE 0 END FROM sales GROUP BY CUBE (1, 2)
+SELECT paid IS TRUE, paid, paid IS NOT TRUE, qty IS DISTINCT FROM 3, qty IS NOT DISTINCT FROM 3 FROM sales GROUP BY CUBE (1, 2, 5, qty)
+SELECT code LIKE 'm%', code, code NOT LIKE 'm%', code NOT IN ('m0', 'm1'), code IN ('m0', 'm1') FROM sales GROUP BY CUBE (1, 2, 5)
+SELECT at < now(), at, (at < now()) IS NULL FROM sales GROUP BY CUBE (1, 2)
 
 -- Equal columns are keys of their own
 SELECT country AS a, country AS b, count(*) FROM sales GROUP BY ROLLUP (a, b)
@@ -18,6 +25,9 @@ SELECT lower(code), lower(code), lower(code), count(*) FROM sales GROUP BY GROUP
 SELECT country AS a, country AS b, count(*) FROM sales GROUP BY ROLLUP (country, b, a)
 SELECT 1 AS a, 1 AS b, 'x' AS c, 'x' AS d, count(*) + 1 FROM sales GROUP BY ROLLUP (a, c, d)
 SELECT 1 AS a, lag(count(*)) OVER (ORDER BY count(*), country) FROM sales GROUP BY GROUPING SETS ((a, country), ())
+SELECT coalesce(country), country AS a, country AS b FROM sales GROUP BY ROLLUP (a, b)
+SELECT 1 + 1, 1 + 1, (1 + 1) * 2, grouping(1 + 1) FROM sales GROUP BY ROLLUP (1)
+SELECT price, price, paid, paid, at, at, ARRAY[id], ARRAY[id] FROM sales GROUP BY ROLLUP (1, 2, 3, 4, 5, 6, 7, 8)
 
 -- GROUPING belongs to the query whose columns it names
 SELECT country, (SELECT grouping(country)) FROM sales GROUP BY ROLLUP (country)

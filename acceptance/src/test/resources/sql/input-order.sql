@@ -8,6 +8,7 @@ SELECT id, (SELECT array_agg(id) FROM (SELECT id FROM sales WHERE id <> m.id ORD
 SELECT id, ARRAY(SELECT id + 1 FROM (SELECT id FROM sales WHERE id >= m.id ORDER BY id DESC) q) FROM makers m
 SELECT id, ARRAY(SELECT id FROM sales WHERE id >= m.id ORDER BY ARRAY[part, -id]) FROM makers m
 SELECT m.id, q.* FROM makers m, LATERAL (SELECT id, row_number() OVER (), lag(id) OVER (), last_value(id) OVER (), sum(id) OVER (ROWS 1 PRECEDING), rank() OVER (), sum(id) OVER () FROM (SELECT id FROM sales WHERE country = m.country ORDER BY id DESC) s) q
+SELECT id, ARRAY(SELECT id + count(*) OVER () FROM (SELECT id FROM sales WHERE id > m.id ORDER BY price, id) q) FROM makers m
 
 -- A sorted subquery under a correlated condition
 WITH s AS (SELECT * FROM sales ORDER BY id DESC) SELECT id, (SELECT id FROM s WHERE country = m.country LIMIT 1), ARRAY(SELECT id FROM s WHERE id > m.id) FROM makers m
@@ -23,12 +24,16 @@ SELECT id, (SELECT label::text FROM parts WHERE part = m.id UNION ALL SELECT 'ab
 SELECT id, ARRAY((SELECT id FROM parts WHERE id < m.id ORDER BY id DESC) UNION ALL (SELECT id FROM sales WHERE id > m.id ORDER BY price, id)) FROM makers m
 SELECT id, (WITH RECURSIVE down (n) AS (SELECT m.id + 9 UNION ALL SELECT n - 1 FROM down WHERE n > 0) SELECT n FROM down WHERE n % 4 = 0 LIMIT 1) FROM makers m
 SELECT id, ARRAY(WITH RECURSIVE down (n) AS (SELECT m.id UNION SELECT n - 1 FROM down WHERE n > 0) SELECT n FROM down) FROM makers m
+SELECT id, q.* FROM makers m, LATERAL (WITH RECURSIVE down (n) AS (SELECT 9 UNION ALL SELECT n - 1 FROM down WHERE n > m.id) SELECT n, row_number() OVER () FROM down) q
 
 -- Through the joins that subqueries become, and through LATERAL
 SELECT g FROM generate_series(12, 0, -1) g WHERE EXISTS (SELECT FROM sales WHERE id + 0 <= g AND id + 1 > g) LIMIT 2
 SELECT array_agg(n) FROM (SELECT (SELECT max(id) FROM sales s WHERE s.country = q.country) AS n FROM (SELECT * FROM makers ORDER BY id DESC) q) r
 SELECT m.id, array_agg(q.id) FROM makers m, LATERAL (SELECT id FROM sales WHERE country = m.country ORDER BY id DESC) q GROUP BY 1
 SELECT m.id, array_agg(g) FROM makers m LEFT JOIN generate_series(m.id, 1, -1) g ON true GROUP BY 1
+SELECT id, (SELECT array_agg(id + m.id) FROM (SELECT id FROM parts ORDER BY id DESC) q) FROM makers m
+SELECT array_agg((SELECT max(id) FROM sales WHERE qty = g)) FROM unnest(ARRAY[10, 2, 3, 7]) g
+SELECT id, q.* FROM makers m, LATERAL (SELECT lag(id + m.id) OVER () FROM (SELECT id FROM sales ORDER BY id DESC) s) q
 
 -- DISTINCT ON and partitions
 SELECT DISTINCT ON (country) country, id FROM (SELECT * FROM sales ORDER BY country, id DESC) q

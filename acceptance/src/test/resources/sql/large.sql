@@ -39,3 +39,7 @@ SELECT count(*) FROM events e JOIN owners o ON e.id = CASE WHEN o.id IN (SELECT 
 SELECT count(*) FROM events e, owners o WHERE e.id + (EXISTS (SELECT FROM owners WHERE num = e.id))::int = o.id
 SELECT count(o.id) FROM events e LEFT JOIN owners o ON o.id = e.id + (e.id IN (SELECT num FROM owners))::int
 SELECT count(*) FROM events e FULL JOIN owners o ON o.id = (SELECT id FROM owners WHERE id = 1) + e.id
+SELECT count(*) FROM events e JOIN owners o ON e.id % 2 = o.id % 2 AND e.id = CASE WHEN o.id IN (SELECT band FROM owners) THEN -1 ELSE o.id END
+SELECT count(*) FROM owners p JOIN owners o USING (code) JOIN events e ON e.id = CASE WHEN o.id IN (SELECT band FROM owners) THEN -1 ELSE p.id END
+SELECT count(*) FROM events e, owners o, unnest(ARRAY[e.id, e.id + 1]) x WHERE o.id = x
+WITH p AS (SELECT array_agg(id) AS ids FROM owners) SELECT count(*) FROM events e, p, unnest(p.ids) x WHERE e.id = x

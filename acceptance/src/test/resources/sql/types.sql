@@ -35,6 +35,8 @@ SELECT id, CASE WHEN qty >= 0 THEN qty::int::oid::bigint END FROM sales
 unsupported SELECT repeat('é', 32)::name::text
 unsupported SELECT (code || repeat('x', 64))::name::text FROM sales
 unsupported SELECT '-1'::oid::bigint
+unsupported SELECT '{-1}'::oid[]
+unsupported SELECT array_agg(qty)::oid[] FROM sales
 unsupported SELECT qty::int::oid::bigint FROM sales
 -- An array's items get one type before they meet the operand, unlike those of a list after IN.
 SELECT TIMESTAMP '2024-01-02' = ANY (ARRAY[DATE '2024-01-01', '2024-01-02 12:00'])

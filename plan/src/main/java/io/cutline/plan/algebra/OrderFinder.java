@@ -48,12 +48,7 @@ final class OrderFinder {
             case Node.Aggregate groups -> none(node, groups.groupBy().isEmpty());
             case Node.Values values -> listed(values);
             case Node.Sort sort -> sorted(sort);
-            case Node.Window window ->
-                new Ordering(
-                        node,
-                        Lists.concat(ascending(window.partition()), window.order()),
-                        false,
-                        !workspace.isCorrelated(node));
+            case Node.Window window -> workspace.passedOrder(window).orElseGet(() -> arranged(window));
             case Node.Recursive _ -> asTheyArrive(node, false);
             case Node.Filter(Node input, Expr condition) -> above(input, rows -> new Node.Filter(rows, condition));
             case Node.Gate(Node input, Node reached) -> above(input, rows -> new Node.Gate(rows, reached));
@@ -101,8 +96,13 @@ final class OrderFinder {
         return input.keys().isEmpty() ? none(sort, input.whole()) : asTheyArrive(sort, input.whole());
     }
 
+    private Ordering arranged(Node.Window window) {
+        List<SortKey> keys = Lists.concat(ascending(window.partition()), window.order());
+        return new Ordering(window, keys, false, !workspace.isCorrelated(window));
+    }
+
     private Ordering asTheyArrive(Node rows, boolean whole) {
-        return numbered(rows, List.of(), workspace.freshArrival(), whole, true);
+        return numbered(rows, List.of(), workspace.freshArrival(), whole, !workspace.isCorrelated(rows));
     }
 
     static Ordering numbered(Node rows, List<SortKey> keys, Ref number, boolean whole, boolean kept) {
@@ -189,6 +189,10 @@ final class OrderFinder {
                     order.rows(), Lists.concat(own, workspace.fresh(added)), Lists.concat(own, values)));
         }
         boolean kept = orders.stream().allMatch(Ordering::kept) && !workspace.isCorrelated(union);
-        return new Ordering(new Node.Union(Lists.concat(union.columns(), added), arms), keys, false, kept);
+        return new Ordering(
+                new Node.Union(Lists.concat(union.columns(), added), arms),
+                keys,
+                orders.stream().allMatch(Ordering::whole),
+                kept);
     }
 }

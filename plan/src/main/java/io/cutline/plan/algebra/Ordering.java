@@ -4,6 +4,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.SortKey;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -19,6 +20,14 @@ import java.util.List;
 public record Ordering(Node rows, List<SortKey> keys, boolean whole, boolean kept) {
     public static Ordering of(Workspace workspace, Node rows) {
         return new OrderFinder(workspace).find(rows);
+    }
+
+    /** For rows over which these values are to be computed first, which takes a join if they read anything else. */
+    public static Ordering under(Workspace workspace, Node rows, List<Expr> values) {
+        Ordering order = of(workspace, rows);
+        BitSet foreign = Terms.variables(values);
+        foreign.andNot(Terms.variables(rows.columns()));
+        return new Ordering(order.rows, order.keys, order.whole, order.kept && foreign.isEmpty());
     }
 
     public boolean isLost() {

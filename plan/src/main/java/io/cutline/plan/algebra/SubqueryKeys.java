@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * In {@code a.k = CASE WHEN b.k IN (query) ...} the subquery reads one table. Joined to the product of both, it would leave their
- * join without a key. So it is joined to its own table first, unless an equality links the two anyway.
+ * join without a key. So it is joined to its own table first, unless it is costly and an equality links the two anyway.
  */
 final class SubqueryKeys {
     private final Workspace workspace;
@@ -19,6 +19,7 @@ final class SubqueryKeys {
     /** The conditions on the product that have no subquery. */
     private final List<Expr> plain = new ArrayList<>();
 
+    private final Links links = new Links(tables, plain);
     private final IdentityHashMap<Node, Unnester> extended = new IdentityHashMap<>();
     private final Expr condition;
 
@@ -82,21 +83,27 @@ final class SubqueryKeys {
 
     /** @param first whether no earlier subquery may be there to guard this one */
     private Expr key(Expr operand, Expr other, boolean first) {
-        BitSet read = workspace.reads(List.of(operand));
-        List<Node> own = tablesOf(read);
-        List<Node> others = tablesOf(workspace.reads(List.of(other)));
-        if (!workspace.hasSubquery(operand) || own.size() != 1 || others.isEmpty()) {
+        BitSet theirs = workspace.reads(List.of(other));
+        if (!workspace.hasSubquery(operand) || links.tablesOf(theirs).isEmpty()) {
             return operand;
         }
+        BitSet read = workspace.reads(List.of(operand));
+        List<Node> own = links.tablesOf(read);
+        if (own.size() != 1) {
+            // Its other parts may guard the one with the subquery.
+            return operand instanceof Expr.Call call
+                    ? new Expr.Call(call.op(), call.type(), Lists.map(call.args(), arg -> key(arg, other, false)))
+                    : operand;
+        }
         BitSet columns = Terms.variables(own.getFirst().columns());
-        if (linkedTo(columns).intersects(workspace.reads(List.of(other)))) {
+        if (columns.intersects(theirs) || (links.linkedTo(read).intersects(theirs) && !onlyLooksUp(operand))) {
             return operand;
         }
         List<Expr> guards = Lists.filter(plain, each -> Terms.reads(each, columns));
         List<Expr> local = Lists.filter(
                 guards,
                 each -> !Exprs.canFail(each)
-                        && tablesOf(Terms.variables(List.of(each))).size() == 1);
+                        && links.tablesOf(Terms.variables(List.of(each))).size() == 1);
         if (workspace.hasFragileSubquery(operand) && !(first && local.size() == guards.size())) {
             return operand;
         }
@@ -104,22 +111,16 @@ final class SubqueryKeys {
                 .valueWhere(local, operand);
     }
 
-    private List<Node> tablesOf(BitSet variables) {
-        return Lists.filter(
-                tables, table -> table.columns().stream().anyMatch(column -> variables.get(column.index())));
-    }
-
-    /** The columns of all the tables that equalities lead to from these. */
-    private BitSet linkedTo(BitSet columns) {
-        BitSet linked = (BitSet) columns.clone();
-        List<Expr> unused = Lists.filter(plain, Terms::isEquality);
-        while (true) {
-            List<Expr> links = Lists.filter(unused, equality -> Terms.reads(equality, linked));
-            if (links.isEmpty()) {
-                return linked;
-            }
-            unused = Lists.filter(unused, equality -> !Terms.reads(equality, linked));
-            tablesOf(Terms.variables(links)).forEach(table -> linked.or(Terms.variables(table.columns())));
-        }
+    /** Whether each subquery is an IN that reads no outer row, and so costs little for any number of rows. */
+    private boolean onlyLooksUp(Expr operand) {
+        return !Exprs.anyMatch(
+                operand,
+                node -> workspace
+                        .subquery(node)
+                        .filter(subquery -> !(subquery instanceof Subquery.Any any
+                                && any.comparisons().size() == 1
+                                && Terms.isEquality(any.comparisons().getFirst())
+                                && !workspace.isCorrelated(any.rows())))
+                        .isPresent());
     }
 }

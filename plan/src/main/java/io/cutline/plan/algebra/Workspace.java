@@ -37,6 +37,7 @@ public final class Workspace {
     private final Set<Node> pinned = Collections.newSetFromMap(new IdentityHashMap<>());
     private final IdentityHashMap<Node, List<SortKey>> lateralOrders = new IdentityHashMap<>();
     private final Map<Integer, ArrayField> arrayFields = new HashMap<>();
+    private final IdentityHashMap<Node, Ordering> passedOrders = new IdentityHashMap<>();
     private final BitSet arrivals = new BitSet();
     private int variables;
     private int literals;
@@ -191,6 +192,15 @@ public final class Workspace {
 
     boolean isArrival(Ref variable) {
         return arrivals.get(variable.index());
+    }
+
+    /** Says that a window sorts nothing, and has the columns of this order of its input. */
+    public void notePassedOrder(Node window, Ordering input) {
+        passedOrders.put(window, new Ordering(window, input.keys(), input.whole(), input.kept()));
+    }
+
+    Optional<Ordering> passedOrder(Node window) {
+        return Optional.ofNullable(passedOrders.get(window));
     }
 
     /** Says that a join was LATERAL, and in which order its right side gave the rows for one on the left. */

@@ -166,10 +166,7 @@ final class PredicatePushdown {
     }
 
     private Planned product(Product product, List<Expr> above) {
-        Input joined = product.inJoinOrder().stream()
-                .map(this::input)
-                .reduce((left, right) -> joinOf(Kind.INNER, left, right, List.of()))
-                .orElseThrow();
+        Input joined = innerJoinOf(product.inJoinOrder());
         for (Node.Join later : product.leftJoins()) {
             List<Expr> on = Exprs.conjuncts(Conditions.factored(later.condition()));
             joined = joinOf(Kind.LEFT, joined, input(later.right()), on);
@@ -338,11 +335,36 @@ final class PredicatePushdown {
                 1 + arms.stream().mapToInt(Planned::depth).max().orElseThrow());
     }
 
-    /** As in PostgreSQL, even a condition that can fail comes first, since it may be what keeps the function from failing. */
+    /** If only the function's results tie some tables to those that it reads, they are joined after it. */
     private Planned expand(Node.Expand expand, List<Expr> conditions) {
+        Optional<Product.Split> split = Product.around(expand, conditions, sharing);
+        if (split.isEmpty()) {
+            return expand(expand, input(expand.input()), conditions);
+        }
+        Input read = innerJoinOf(split.get().read());
+        BitSet variables = Terms.variables(expand.results());
+        variables.or(read.variables());
+        Input expanded = new Input(variables, read.isDomain(), its -> expand(expand, read, its));
+        return join(
+                Kind.INNER,
+                innerJoinOf(split.get().others()),
+                expanded,
+                split.get().conditions(),
+                conditions);
+    }
+
+    private Input innerJoinOf(List<Node> inputs) {
+        return inputs.stream()
+                .map(this::input)
+                .reduce((left, right) -> joinOf(Kind.INNER, left, right, List.of()))
+                .orElseThrow();
+    }
+
+    /** As in PostgreSQL, even a condition that can fail comes first, since it may be what keeps the function from failing. */
+    private static Planned expand(Node.Expand expand, Input rows, List<Expr> conditions) {
         BitSet results = Terms.variables(expand.results());
         Predicate<Expr> stays = condition -> Terms.reads(condition, results);
-        Planned input = plan(expand.input(), Lists.filter(conditions, stays.negate()));
+        Planned input = rows.where().apply(Lists.filter(conditions, stays.negate()));
         Plan plan = new Plan.Expand(input.plan(), Lists.map(expand.calls(), call -> byPosition(call, input.layout())));
         return filter(
                 input.under(plan, Lists.concat(input.layout().columns(), expand.results())),

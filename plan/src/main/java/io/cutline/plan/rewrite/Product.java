@@ -2,12 +2,15 @@ package io.cutline.plan.rewrite;
 
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
+import io.cutline.plan.algebra.Links;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Terms;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -35,6 +38,33 @@ record Product(List<Node> inputs, List<Node> constants, List<Expr> conditions, L
                     input -> product.conditions.addAll(Conditions.impliedFor(Terms.variables(input.columns()), given)));
         }
         return product;
+    }
+
+    /** The inputs that a function needs, the others, and the conditions on both. */
+    record Split(List<Node> read, List<Node> others, List<Expr> conditions) {}
+
+    /** Empty unless a condition on the function's results reads a table that no equality ties to the function's own. */
+    static Optional<Split> around(Node.Expand expand, List<Expr> above, Sharing sharing) {
+        Product product = new Product();
+        product.add(expand.input(), sharing);
+        BitSet results = Terms.variables(expand.results());
+        List<Expr> before = Lists.concat(product.conditions, Lists.filter(above, each -> !Terms.reads(each, results)));
+        List<Node> inputs = new Product(product.inputs, List.of(), before, List.of()).inJoinOrder();
+        Links links = new Links(inputs, before);
+        BitSet linked = links.linkedTo(Terms.variables(expand.calls()));
+        BitSet rest = Terms.variables(expand.input().columns());
+        rest.andNot(linked);
+        boolean ties = above.stream().anyMatch(each -> Terms.reads(each, results) && Terms.reads(each, rest));
+        boolean guarded = expand.calls().stream().anyMatch(Terms::isFragile)
+                && before.stream().anyMatch(each -> Terms.reads(each, linked) && Terms.reads(each, rest));
+        return ties && !guarded && !linked.isEmpty() && product.constants.isEmpty()
+                ? Optional.of(new Split(
+                        links.tablesOf(linked),
+                        Lists.filter(
+                                inputs,
+                                input -> !Terms.variables(input.columns()).intersects(linked)),
+                        product.conditions))
+                : Optional.empty();
     }
 
     /** Inner conditions come first, since an outer one may count on them as a guard. */

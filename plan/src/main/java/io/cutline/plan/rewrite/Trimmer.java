@@ -228,7 +228,12 @@ final class Trimmer {
                         width, width + expand.calls().size())
                 .boxed()
                 .toList();
-        return widened(input, new Plan.Expand(input.plan(), Lists.map(expand.calls(), input::move)), added);
+        Trimmed all = widened(input, new Plan.Expand(input.plan(), Lists.map(expand.calls(), input::move)), added);
+        // A join or a sort would keep a whole array for each of its elements.
+        List<Type> types = expand.input().types();
+        boolean spare = plus(List.of(), expand.calls()).stream()
+                .anyMatch(column -> types.get(column).storage() == Type.Storage.OBJECT && !wanted.contains(column));
+        return spare ? new Trimmed(pick(all.plan(), Lists.map(wanted, all::at)), wanted) : all;
     }
 
     private Trimmed window(Plan.Window window, List<Integer> wanted) {

@@ -48,12 +48,10 @@ final class Parameters {
         return values;
     }
 
-    /** Refuses what PostgreSQL would shorten or wrap round. */
+    /** Refuses what PostgreSQL would shorten. */
     private static Object fitting(PgType type, Object value) {
         if (type == PgType.NAME && ((String) value).getBytes(StandardCharsets.UTF_8).length > 63) {
             throw ErrorCode.UNSUPPORTED.error("a name of more than 63 bytes is not supported: send it as text");
-        } else if (type == PgType.OID && (Long) value >>> Integer.SIZE != 0) {
-            throw ErrorCode.UNSUPPORTED.error("an oid below 0 or above 4294967295 is not supported: send it as bigint");
         }
         return value;
     }

@@ -61,7 +61,7 @@ final class ArrayBinder {
         Expr value = symbol.contains("~") ? left.value() : new Conversions(binder).compared(left, element);
         Expr any = typing.any(
                 test.all() ? opposite : symbol,
-                binder.catalog().beside(array.object(), left.with(terms.operand(value, element.value()))),
+                binder.catalog().beside(array.object(), left.with(value)),
                 array.value());
         return test.all() ? Exprs.not(any) : any;
     }

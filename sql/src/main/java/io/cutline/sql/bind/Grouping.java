@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The groups and aggregates of one SELECT, and with them the other calls that do not go row by row.
@@ -40,6 +41,10 @@ import java.util.function.Function;
 final class Grouping {
     /** @param filter null for every row */
     private record Measure(Typing.Aggregate function, boolean distinct, Expr filter) {
+        Stream<Expr> inputs() {
+            return Stream.concat(function.args().stream(), Stream.ofNullable(filter));
+        }
+
         boolean followsInput() {
             return function.kind() == AggregateCall.Kind.ARRAY_AGG
                     && function.order().isEmpty();
@@ -68,6 +73,8 @@ final class Grouping {
     private List<Set<Expr>> groupingSets = List.of(Set.of());
 
     private final boolean hasSets;
+    private final WrittenCalls writtenCalls = new WrittenCalls();
+    private boolean bySet;
 
     Grouping(Binder binder, Names names, List<Term> groupBy) {
         this.hasSets = groupBy.stream().anyMatch(Term.GroupingSets.class::isInstance);
@@ -89,7 +96,13 @@ final class Grouping {
         if (asked.size() >= Integer.SIZE) {
             throw ErrorCode.TOO_MANY_ARGUMENTS.error("GROUPING must have fewer than 32 arguments");
         }
-        return masks.computeIfAbsent(asked, _ -> workspace.fresh(Type.INTEGER));
+        return masks.computeIfAbsent(Lists.map(asked, this::asKey), _ -> workspace.fresh(Type.INTEGER));
+    }
+
+    /** A constant is NULL only in the column that is the key, so no other may be taken for it. */
+    Expr asKey(Expr value) {
+        boolean constant = !Exprs.anyMatch(value, node -> node instanceof Ref || node instanceof Expr.Param);
+        return hasSets && constant ? writtenCalls.disguised(value) : value;
     }
 
     /** Whether a key can be NULL in some groups, so that it matters which key an expression is taken for. */
@@ -97,21 +110,13 @@ final class Grouping {
         return hasSets;
     }
 
-    /** The same value, as an expression that is not equal to it. */
-    static Expr disguised(Expr value) {
-        return Exprs.call(Op.COALESCE, value.type(), value);
+    WrittenCalls written() {
+        return writtenCalls;
     }
 
-    /**
-     * An operator's operand. PostgreSQL has operators between integers of two sizes, and the like. The cast that is added here in
-     * their place must not be taken for a key.
-     */
-    Expr operand(Expr value, Type other) {
-        Type type = value.type();
-        boolean uncast = (type.isInteger() && other.isInteger())
-                || (type == Type.REAL && other.isNumber())
-                || ((type == Type.DATE || type.isTimestamp()) && (other.isTimestamp() || other == Type.INTERVAL));
-        return hasSets && uncast && type != other && !Terms.isConstant(value) ? disguised(value) : value;
+    /** Whether a key of GROUP BY is a function that gives a set. */
+    boolean isBySet() {
+        return bySet;
     }
 
     Windows windows() {
@@ -160,7 +165,8 @@ final class Grouping {
             }
             return call;
         });
-        if (expanded.isPresent()
+        bySet = expanded.isPresent();
+        if (bySet
                 && !sets.calls().isEmpty()
                 && Lists.concat(expanded.get().calls(), sets.calls()).stream()
                         .anyMatch(call -> Exprs.anyMatch(call, Expr.Param.class::isInstance))) {
@@ -190,9 +196,7 @@ final class Grouping {
                 }
             }
         });
-        read.and(rowVariables);
-        read.andNot(Terms.variables(List.copyOf(keys.values())));
-        if (!read.isEmpty()) {
+        if (!readsOnlyKeys(grouped)) {
             throw ungrouped("a column", at);
         }
         return grouped;
@@ -203,7 +207,10 @@ final class Grouping {
         Optional<Ordering> order = measures.keySet().stream()
                 .filter(Measure::followsInput)
                 .findAny()
-                .map(_ -> Ordering.of(workspace, rows))
+                .map(_ -> Ordering.under(
+                        workspace,
+                        rows,
+                        measures.keySet().stream().flatMap(Measure::inputs).toList()))
                 .filter(found -> found.isLost() || (found.whole() && !keys.isEmpty()))
                 .map(found -> found.byScalars(workspace));
         Projection inputs = new Projection(workspace);
@@ -253,10 +260,27 @@ final class Grouping {
             return replaced.get(value);
         }
         return catalog.withArguments(value, arg -> replaceKeys(arg, replaced))
-                .orElseGet(() -> value instanceof Expr.Call call
-                        ? new Expr.Call(
-                                call.op(), call.type(), Lists.map(operands(call), arg -> replaceKeys(arg, replaced)))
-                        : value);
+                .orElseGet(() -> value instanceof Expr.Call call ? replaceInside(call, replaced) : value);
+    }
+
+    private Expr replaceInside(Expr.Call call, Map<Expr, Expr> replaced) {
+        return new Expr.Call(
+                call.op(),
+                call.type(),
+                Lists.map(
+                        operands(call),
+                        arg -> hasSets
+                                        && keys.containsKey(arg)
+                                        && !writtenCalls.mayBeKey(arg, call)
+                                        && readsOnlyKeys(arg)
+                                ? replaceInside((Expr.Call) arg, replaced)
+                                : replaceKeys(arg, replaced)));
+    }
+
+    private boolean readsOnlyKeys(Expr value) {
+        BitSet read = workspace.reads(List.of(value));
+        read.andNot(Terms.variables(List.copyOf(keys.values())));
+        return !read.intersects(rowVariables);
     }
 
     /** An AND or an OR has taken over the operands of its like, as of a BETWEEN. Where some make a key, it stands for each of them. */

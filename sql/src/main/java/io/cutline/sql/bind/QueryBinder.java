@@ -121,6 +121,9 @@ final class QueryBinder {
         Scope scope = with(query.with(), around);
         Query.Step last = steps.getLast();
         Output seed = compound(new Query.Compound(first, steps.subList(0, steps.size() - 1)), scope);
+        if (seed.values().isEmpty()) {
+            throw SqlException.unsupported("UNION of no columns", last.at());
+        }
         Node start = binder.finish(seed).rows();
         Node.WorkTable table = binder.newWorkTable(workspace.fresh(start.columns()));
         itself.put(with.name().table(), new Output(table, renamed(seed.names(), with.name()), seed.objects()));

@@ -74,12 +74,10 @@ final class SelectBinder {
         values.forEach(grouping.sets()::requireUnconditional);
 
         List<Expr> written = List.copyOf(values);
-        int setsSelected = grouping.sets().calls().size();
         Node rows = grouping.groupBy(
                 select.groupBy(),
                 key -> groupKey(key, written, scope, terms),
                 Unnester.filter(workspace, from.rows(), where));
-        boolean expandedForGroups = grouping.sets().calls().size() < setsSelected;
         UnaryOperator<Expr> overRows = value -> value;
         if (grouping.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null) {
             for (int i = 0; i < values.size(); i++) {
@@ -102,7 +100,7 @@ final class SelectBinder {
         rows = grouping.windows().compute(rows, overRows);
         if (!distinctOn.isEmpty()
                 && !orderBy.isEmpty()
-                && !expandedForGroups
+                && !grouping.isBySet()
                 && areOnlySelected(grouping.sets(), distinctOn, orderBy)) {
             // As in PostgreSQL, only the rows that DISTINCT ON keeps give their sets.
             List<Expr> needed = Lists.concat(values, Lists.map(grouping.sets().calls(), overRows));
@@ -211,19 +209,25 @@ final class SelectBinder {
             throw new SqlException(
                     ErrorCode.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY", term.at());
         }
-        return scope.aggregates().hasSets() ? keyOfSets(key, column.orElseGet(() -> written.indexOf(key))) : key;
+        if (!scope.aggregates().hasSets()) {
+            return key;
+        }
+        int position = column.orElseGet(() -> written.indexOf(key));
+        return position >= 0 && setKeys.containsValue(position)
+                ? values.get(position)
+                : keyOfSets(scope.aggregates(), key, position);
     }
 
     /**
-     * Two equal columns are two keys, of which a set may lack one. And a constant is NULL only in the column that is the key.
+     * Two equal columns are two keys, of which a set may lack one.
      *
      * @param position in {@link #values}, or -1
      */
-    private Expr keyOfSets(Expr value, int position) {
-        Expr key = position < 0 ? value : values.get(position);
-        while (setKeys.containsKey(key) ? setKeys.get(key) != position : key instanceof Expr.Literal) {
+    private Expr keyOfSets(Grouping grouping, Expr value, int position) {
+        Expr key = grouping.asKey(value);
+        while (setKeys.getOrDefault(key, position) != position) {
             binder.step();
-            key = Grouping.disguised(key);
+            key = grouping.written().disguised(key);
         }
         setKeys.put(key, position);
         if (position >= 0) {

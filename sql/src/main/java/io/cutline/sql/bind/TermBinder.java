@@ -64,14 +64,23 @@ final class TermBinder {
         return withNow(Binder.at(call.at(), () -> calls.valueOrSet(call)));
     }
 
+    /** What does not read the time stays the same object, for {@link WrittenCalls}. */
+    @SuppressWarnings("ReferenceEquality")
     Expr withNow(Expr value) {
-        return Exprs.rewrite(value, node -> {
-            // Typing may use one operand twice, and every later walk would pay for each use.
-            binder.step();
-            return node instanceof Expr.Call call && call.op() == Op.NOW
-                    ? typing.coerce(binder.now(), call.type())
-                    : node;
-        });
+        // Typing may use one operand twice, and every later walk would pay for each use.
+        binder.step();
+        if (!(value instanceof Expr.Call call)) {
+            return value;
+        } else if (call.op() == Op.NOW) {
+            return typing.coerce(binder.now(), call.type());
+        }
+        List<Expr> args = new ArrayList<>(call.args().size());
+        boolean changed = false;
+        for (Expr arg : call.args()) {
+            args.add(withNow(arg));
+            changed |= args.getLast() != arg;
+        }
+        return changed ? new Expr.Call(call.op(), call.type(), args) : call;
     }
 
     /** The term must have been bound. */
@@ -195,6 +204,11 @@ final class TermBinder {
     }
 
     Expr expr(Term term) {
+        Grouping groups = scope.aggregates();
+        return groups != null && groups.hasSets() ? groups.written().add(withNow(built(term))) : built(term);
+    }
+
+    private Expr built(Term term) {
         binder.step();
         return Binder.at(term.at(), () -> switch (term) {
             case Term.Name name -> binder.name(scope.column(name).value());
@@ -204,6 +218,9 @@ final class TermBinder {
             case Term.Null _ -> Typing.nullLiteral();
             case Term.Parameter parameter -> conversions.kept(field(parameter));
             case Term.Logic logic -> logic(logic);
+            // PostgreSQL, too, makes NOT IN of IN where it has a subquery.
+            case Term.Negated(Term test, int _) ->
+                Exprs.not(test instanceof Term.Quantified ? expr(test) : built(test));
             case Term.Infix infix -> infix(infix.symbol(), infix.left(), infix.right());
             case Term.Prefix prefix -> prefix(prefix);
             case Term.IsNull test ->
@@ -268,14 +285,8 @@ final class TermBinder {
         // To PostgreSQL an outer query's column is as a constant here, and so is a subquery that names none of this
         // query's.
         BitSet own = scope.names().variables();
-        Expr sought = values.getFirst();
         return typing.in(
-                operand(
-                        sought,
-                        values.stream()
-                                .filter(item -> item.type() != sought.type() && item.type() != Type.UNKNOWN)
-                                .findFirst()
-                                .orElse(sought)),
+                values.getFirst(),
                 values.subList(1, values.size()),
                 item -> !Terms.variables(named.get(item + 1)).intersects(own));
     }
@@ -369,8 +380,8 @@ final class TermBinder {
             // A pattern is matched against the padding too.
             Expr value = typing.operator(
                     symbol,
-                    symbol.contains("~") ? first.value() : operand(conversions.converted(first), second.value()),
-                    operand(conversions.converted(second), first.value()));
+                    symbol.contains("~") ? first.value() : conversions.converted(first),
+                    conversions.converted(second));
             if (!first.value().type().isArray() && !second.value().type().isArray()) {
                 requireNoOid("operator " + symbol, List.of(left, right));
             }
@@ -412,17 +423,10 @@ final class TermBinder {
         return Lists.map(Lists.map(terms, this::field), item -> item.with(withNow(item.value())));
     }
 
-    /** One side of an operator. */
-    Expr operand(Expr value, Expr other) {
-        return scope.aggregates() == null ? value : scope.aggregates().operand(value, other.type());
-    }
-
     List<Expr> comparable(Field left, Field right) {
         return List.of(
-                binder.catalog()
-                        .beside(right.object(), left.with(operand(conversions.compared(left, right), right.value()))),
-                binder.catalog()
-                        .beside(left.object(), right.with(operand(conversions.compared(right, left), left.value()))));
+                binder.catalog().beside(right.object(), left.with(conversions.compared(left, right))),
+                binder.catalog().beside(left.object(), right.with(conversions.compared(right, left))));
     }
 
     private List<Expr> compare(String symbol, List<Field> left, List<Field> right) {

@@ -121,16 +121,16 @@ final class Windows {
         if (uses.isEmpty()) {
             return rows;
         }
-        Optional<Ordering> implied = uses.keySet().stream()
-                .filter(Use::followsInput)
+        Optional<Ordering> given = uses.keySet().stream()
+                .filter(use -> use.order().isEmpty())
                 .findAny()
-                .map(_ -> Ordering.of(workspace, rows))
-                .filter(order -> order.isLost()
-                        || (!order.keys().isEmpty()
-                                && uses.keySet().stream()
-                                        .anyMatch(use -> use.followsInput()
-                                                && !use.partition().isEmpty())));
-        Node source = implied.map(Ordering::rows).orElse(rows);
+                .map(_ -> Ordering.under(workspace, rows, Lists.map(inputs(), overRows)));
+        boolean partitions = workspace.isCorrelated(rows)
+                || uses.keySet().stream()
+                        .anyMatch(use -> use.followsInput() && !use.partition().isEmpty());
+        Optional<Ordering> implied = given.filter(
+                order -> order.isLost() || (partitions && !order.keys().isEmpty()));
+        Node source = given.map(Ordering::rows).orElse(rows);
         Projection columns = new Projection(workspace).keep(source.columns());
         Map<Arrangement, Map<Ref, WindowCall>> arranged = new LinkedHashMap<>();
         uses.forEach((use, result) -> {
@@ -151,6 +151,11 @@ final class Windows {
                     each.getKey().order(),
                     List.copyOf(each.getValue().values()),
                     List.copyOf(each.getValue().keySet()));
+        }
+        boolean sorts = uses.keySet().stream()
+                .anyMatch(use -> !use.partition().isEmpty() || !use.order().isEmpty());
+        if (!sorts) {
+            workspace.notePassedOrder(computed, given.orElseThrow());
         }
         return computed;
     }

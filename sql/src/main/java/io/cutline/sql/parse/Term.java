@@ -27,6 +27,9 @@ public sealed interface Term {
     /** AND, OR or NOT. */
     record Logic(Op op, List<Term> args, int at) implements Term {}
 
+    /** A test such as NOT IN or IS NOT TRUE. Its operand is not written by itself. */
+    record Negated(Term test, int at) implements Term {}
+
     record Infix(String symbol, Term left, Term right, int at) implements Term {}
 
     record Prefix(String symbol, Term operand, int at) implements Term {}

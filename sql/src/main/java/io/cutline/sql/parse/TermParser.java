@@ -111,7 +111,8 @@ final class TermParser {
     private Term prefixed() {
         int at = tokens.at();
         if (tokens.accept("not")) {
-            return not(above(Level.NOT));
+            Term operand = above(Level.NOT);
+            return new Term.Logic(Op.NOT, List.of(operand), operand.at());
         } else if (tokens.sees("+") || tokens.sees("-")) {
             String sign = tokens.take().text();
             Term operand = above(Level.SIGN);
@@ -268,6 +269,6 @@ final class TermParser {
     }
 
     private static Term not(Term term) {
-        return new Term.Logic(Op.NOT, List.of(term), term.at());
+        return new Term.Negated(term, term.at());
     }
 }

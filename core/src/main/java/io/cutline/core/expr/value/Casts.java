@@ -84,7 +84,14 @@ public final class Casts {
             default -> {
                 DigitCount digits = new DigitCount();
                 yield ((SqlArray) value)
-                        .map(to.scalar(), element -> digits.add(cast(element, from.scalar(), to.scalar())));
+                        .map(
+                                to.scalar(),
+                                element -> digits.add(cast(
+                                        element instanceof Long n
+                                                ? (Object) Numerics.unsignedIfOid(n, to.scalar())
+                                                : element,
+                                        from.scalar(),
+                                        to.scalar())));
             }
         };
     }

@@ -42,6 +42,14 @@ public final class Numerics {
         return type != Type.SMALLINT || value == (short) value;
     }
 
+    /** PostgreSQL would wrap a negative one round. */
+    static long unsignedIfOid(long value, Type type) {
+        if (type == Type.OID && value < 0) {
+            throw ErrorCode.UNSUPPORTED.error("an oid below 0 is not supported");
+        }
+        return value;
+    }
+
     public static long checkRange(long value, Type type) {
         if (!fits(value, type)) {
             throw outOfRange(type);

@@ -138,7 +138,7 @@ public final class TextFormat {
             throw invalid(type, text);
         }
         try {
-            return Numerics.checkRange(Long.parseLong(text), type);
+            return Numerics.unsignedIfOid(Numerics.checkRange(Long.parseLong(text), type), type);
         } catch (NumberFormatException _) {
             throw Numerics.outOfRange(type);
         }
