@@ -112,6 +112,9 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Timings against the baseline and the peers](first-timings.md)
 - [Testing SQL against PostgreSQL](differential-testing.md)
 - [Arrays, windows, grouping sets and recursion](analytic-sql.md)
+- [The order of an input](input-order.md)
+- [Which expression is a key of grouping sets](keys-of-grouping-sets.md)
+- [Joins that lost their key to a function or a subquery](joins-without-keys.md)
 - [The fault check](fault-check.md)
 - [Planting bugs without shipping them](planted-bugs.md)
 - [Attacking the protocols by reading them](protocol-review.md)
