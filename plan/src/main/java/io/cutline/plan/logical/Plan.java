@@ -55,7 +55,7 @@ public sealed interface Plan {
 
     /** Two rows match if all keys are equal and {@code residual}, over the left's columns and then the right's, is true. */
     @Tag(4)
-    record Join(Kind kind, Plan left, Plan right, List<Key> keys, Expr residual) implements Plan {
+    record Join(Join.Kind kind, Plan left, Plan right, List<Key> keys, Expr residual) implements Plan {
         public enum Kind {
             @Tag(0)
             INNER,
@@ -76,13 +76,13 @@ public sealed interface Plan {
 
         /** The right side of such a join is read up to its first row, and without one the left must not run: it may fail. */
         public boolean isGate() {
-            return kind == Kind.SEMI && keys.isEmpty() && residual.equals(Expr.TRUE);
+            return kind == Join.Kind.SEMI && keys.isEmpty() && residual.equals(Expr.TRUE);
         }
 
         @Override
         public List<Type> types() {
             Effort.step();
-            return kind == Kind.SEMI || kind == Kind.ANTI
+            return kind == Join.Kind.SEMI || kind == Join.Kind.ANTI
                     ? left.types()
                     : Stream.concat(left.types().stream(), right.types().stream())
                             .toList();
@@ -228,7 +228,7 @@ public sealed interface Plan {
          * @param forMany the routine that gives them for all that are {@link Given}, each followed by its outer row's number
          */
         public record Call(
-                Kind kind, List<Integer> variables, int forOne, Optional<Integer> forMany, List<Type> types) {}
+                Apply.Kind kind, List<Integer> variables, int forOne, Optional<Integer> forMany, List<Type> types) {}
 
         @Override
         public List<Type> types() {
