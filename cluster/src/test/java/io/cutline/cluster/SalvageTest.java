@@ -122,6 +122,7 @@ class SalvageTest {
                                 .filter(problem -> problem.contains("CorruptReplicaException"))
                                 .count()
                         == damaged);
+        assertThat(cluster.admin().health().join().problems()).anyMatch(text -> text.endsWith("accept-data-loss a"));
         cluster.admin().acceptDataLoss("a").join();
         cluster.awaitGreen();
     }

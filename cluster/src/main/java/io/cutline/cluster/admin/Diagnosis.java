@@ -66,6 +66,12 @@ final class Diagnosis {
         if (index.lostWrites()) {
             fatal.add(index.describeLoss());
         }
+        if (index.groups().stream().anyMatch(this::lacksSoundFiles)) {
+            fatal.add(
+                    "index [%s] waits for files that are damaged or missing. Put them back, or start the nodes that are away. "
+                                    .formatted(index.name())
+                            + "To go on with what is left, run: cutline admin accept-data-loss " + index.name());
+        }
         int wanted = index.settings().replicas() + 1;
         for (GroupInfo group : index.groups()) {
             examine(
@@ -82,6 +88,14 @@ final class Diagnosis {
                 }
             }
         }
+    }
+
+    private boolean lacksSoundFiles(GroupInfo group) {
+        return survey.leader(group).isEmpty()
+                && group.voterHosts().stream()
+                        .flatMap(node -> survey.report(group, node).stream())
+                        .anyMatch(
+                                report -> !report.intact() && !report.trouble().isEmpty());
     }
 
     private void examine(String what, GroupInfo group, int wanted) {
