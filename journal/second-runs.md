@@ -48,6 +48,9 @@ The last row is what the fourth option would have cost for all of them: 70 µs a
 - That a statement of the script fails on any data. Whether the first run fails depends on which side of a join is built, and one test at first passed without a second run. Such tests now carry a condition that is sure to fail, and `EXPLAIN ANALYZE` shows that it does.
 - That subqueries which cannot fail could stay joins throughout. The copy of the outer rows that makes their domain loses the conditions above it, and can fail itself.
 
+To find more, we made every statement take the second plan, and ran the handwritten cases, TPC-H, TPC-DS and the tests of subqueries so. Two statements gave **wrong rows**: routines had their unread columns dropped before the shared plans had said what
+they read. And an endless recursion under a `LIMIT` never ended, since its reference to itself counted as a second use, and so it was held. Both have tests.
+
 ## Set functions and windows
 
 A condition that can fail was kept above a set function, since a row may give none. But the condition may be what keeps the function from failing, and PostgreSQL always tests it first. So it now sinks, as does any condition on a window's partition.

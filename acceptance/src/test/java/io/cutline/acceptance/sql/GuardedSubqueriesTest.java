@@ -94,14 +94,16 @@ class GuardedSubqueriesTest {
                 .flatMap(statements -> statements.map(Query::of))
                 .toList();
 
-        List<Comparison> results = twins.compare(queries);
+        expectRows("guarded subqueries", twins.compare(queries));
+    }
 
+    private static void expectRows(String suite, List<Comparison> results) {
         // PostgreSQL reorders the parts of a WHERE by their cost, and so fails a few of these itself.
         List<Comparison> judged = results.stream()
                 .filter(result ->
                         result.postgres() instanceof Answer.Rows || result.cutline() instanceof Answer.Failure)
                 .toList();
-        new Report("guarded subqueries", judged).expect(Verdict.WRONG, 0).expect(Verdict.SAME_ROWS, judged.size());
+        new Report(suite, judged).expect(Verdict.WRONG, 0).expect(Verdict.SAME_ROWS, judged.size());
     }
 
     @Test
@@ -130,6 +132,16 @@ class GuardedSubqueriesTest {
                 .toList();
 
         new Report("functions behind a guard", twins.compare(queries)).expect(Verdict.SAME_ROWS, queries.size());
+    }
+
+    @Test
+    void norDoesOneInASecondRun(Twins twins) throws SQLException {
+        twins.load(Fixture.tables(twins.postgres(), TABLES), Layout.ORDINARY);
+        List<Query> queries = Stream.concat(statements("t.n <> 0", FAIL_FOR_ONE), statements("t.n < 0", FAIL_FOR_ALL))
+                .map(sql -> Query.of("SELECT * FROM (" + sql + ") whole WHERE " + RowByRowTest.TRUE_AT_SECOND_RUN))
+                .toList();
+
+        expectRows("guarded subqueries, row by row", twins.compare(queries));
     }
 
     @Test

@@ -55,6 +55,8 @@ class RowByRowTest {
                 "SELECT g FROM t, generate_series(1, 6, n) g WHERE (SELECT n <> 0)",
                 "SELECT g, h FROM t, generate_series(1, 6, n) g LEFT JOIN LATERAL (SELECT v / n FROM u LIMIT 5) d (h) ON g > 1"
                         + " WHERE id NOT IN (SELECT v - 2 FROM u)",
+                "WITH RECURSIVE r (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT i FROM r WHERE "
+                        + TRUE_AT_SECOND_RUN + " LIMIT 5",
                 "SELECT t.id, u.id FROM t LEFT JOIN u ON u.v > " + RISK + " WHERE n <> 0",
                 "WITH RECURSIVE r (big) AS (SELECT 2::bigint UNION ALL SELECT CASE WHEN (SELECT big < 100000)"
                         + " THEN (SELECT max(big * big + v) FROM u) END FROM r WHERE big IS NOT NULL) TABLE r",

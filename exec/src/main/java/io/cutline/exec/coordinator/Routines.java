@@ -58,7 +58,11 @@ final class Routines {
 
     private void count(int rows) {
         outerRows += rows;
-        if (outerRows > MOST_OUTER_ROWS) {
+        requireWithinLimit(outerRows);
+    }
+
+    private static void requireWithinLimit(long rows) {
+        if (rows > MOST_OUTER_ROWS) {
             throw ErrorCode.TOO_COMPLEX.error("that takes more work than ", MOST_OUTER_ROWS, " rows do");
         }
     }
@@ -109,6 +113,8 @@ final class Routines {
                 held.remove(wanted.routine()).rows().close();
             }
             HashBuilder rows = new HashBuilder(wanted.types(), List.of(), context);
+            // They may be those of an endless recursion.
+            rows.reportTo(soFar -> requireWithinLimit(outerRows + soFar));
             try {
                 run(wanted.routine(), rows);
             } catch (RuntimeException e) {

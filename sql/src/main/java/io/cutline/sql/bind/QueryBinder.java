@@ -93,9 +93,11 @@ final class QueryBinder {
         Map<String, Output> queries = new HashMap<>();
         Scope scope = outer.nest(queries);
         for (Query.With with : definitions) {
-            Output output = binder.finish(with.recursive() ? recursive(with, scope) : query(with.query(), scope));
-            // A single use has none to agree with, and so its guards may enter it.
-            Node rows = with.mentions() > 1 ? workspace.pinned(output.rows()) : output.rows();
+            Output body = with.recursive() ? recursive(with, scope) : query(with.query(), scope);
+            Output output = binder.finish(body);
+            // A single use has none to agree with, and so its guards may enter it, and its LIMIT end it.
+            int uses = with.mentions() - (body.rows() instanceof Node.Recursive ? 1 : 0);
+            Node rows = uses > 1 ? workspace.pinned(output.rows()) : output.rows();
             Output named = new Output(rows, renamed(output.names(), with.name()), output.objects());
             if (queries.put(with.name().table(), named) != null) {
                 throw new SqlException(
