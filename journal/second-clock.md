@@ -10,6 +10,7 @@ On waking, 8 of 8 queries lacked a write that was older than their `age_ms`. Aft
 - A query does not wait to start. Its first rows wait for a reply to a call that was sent after it began. If that shows lost time, the query begins again, with its checks of staleness and of the lease.
 - A query sends a probe as it starts only if the last one got no reply to a task. Queries that begin while a probe is out share the next.
 - A group of several voters has such replies before it answers. An only voter probes, but goes on after a second without a reply, since it must serve while its lease lasts.
+- Logins, aliases and lists of indices go by the lease too. At first they waited for no reply, and a woken node wrote through an alias to the index that it had named. They now wait as an only voter does.
 - A peer that has just restarted knows nothing of the time before. If only such peers answer, cuts and leases from before them count as an hour old.
 
 **Cost.** Three nodes and pgbench shared four cores of a busy machine, for look-ups of one row among 20,000, with the cache off. Each range is over runs of 5 s on fresh clusters, and times are in µs.
@@ -21,7 +22,7 @@ On waking, 8 of 8 queries lacked a write that was older than their `age_ms`. Aft
 | **one peer, and others if it is 2 to 7 ms late** | 2 | 370 to 400 | 1,173 to 1,572 | 14,300 to 16,800 | 3,421 to 3,713 |
 
 Two at once was built first, so that a dead peer would cost nothing. One is cheaper, and a dead peer then costs the queries of one probe some 5 ms. Look-ups with remote tasks showed no cost, within a spread of 3,500 to 8,800 a second, and in
-`SecondClockTest` they send no probes. A node whose every peer is distant pays that round trip on each local query, and on each request to an only replica. That was not measured.
+`SecondClockTest` they send no probes. A node whose every peer is distant pays that round trip on each local query, and on each login, and each request through an alias or to an only replica. That was not measured.
 
-**What is left.** A stop under 10 ms, or under a round trip, is found only when such stops have added up. Logins, and lists of indices and fields, go by the lease and wait for no reply, so they can be stale between a node's waking and its first reply.
+**What is left.** A stop under 10 ms, or under a round trip, is found only when such stops have added up.
 If every clock in a node's reach stops, or its own do and it reaches nobody, an only replica can still use a lapsed lease.

@@ -1,6 +1,7 @@
 """A hypervisor pauses one node of three and stops all its clocks, the wall clock too. Requests wait in its sockets.
 On waking it answers from a cut that lacks a write, at an age that says it has it (Q1). With the argument `lease`,
-its only replica was given up meanwhile, and it acknowledges a write under a lease that has lapsed."""
+its only replica was given up meanwhile, and it acknowledges a write under a lease that has lapsed.
+With `alias`, it writes to the index that an alias named before."""
 
 import http.client
 import json
@@ -28,6 +29,7 @@ with Cluster(3, "400m", "-Dcutline.cores=2") as c:
     c.green()
     c.create("t", 1, {"k": "long"})
     c.create("single", 3, {"k": "long"}, replicas=0)
+    must("the alias", c.call(0, "POST", "/_aliases", {"actions": [{"add": {"index": "t", "alias": "now"}}]}))
     c.green()
     rows = c.call(0, "GET", "/_cat/shards?format=json")[1]
     held = {int(row["shard"]) for row in rows if row["node"] == "n2" and row["index"] == "single"}
@@ -35,6 +37,7 @@ with Cluster(3, "400m", "-Dcutline.cores=2") as c:
     query = {"query": "SELECT count(*) FROM t", "cache": False}
     for _ in range(200):
         c.call(2, "POST", "/_sql", query)
+        c.call(2, "GET", "/now/_doc/0")
     connections = [http.client.HTTPConnection(c.nodes[2]["http"], timeout=60) for _ in ids]
     for connection in connections:
         connection.request("GET", "/")
@@ -48,6 +51,12 @@ with Cluster(3, "400m", "-Dcutline.cores=2") as c:
         saved = [i for i, reply in zip(ids, replies, strict=True) if reply[0] < 300]
         wrong = [i for i in saved if c.call(0, "GET", f"/single/_doc/{i}")[0] != 200]
         complaint = "acknowledged writes are lost"
+    elif sys.argv[1:] == ["alias"]:
+        move = [{"remove": {"index": "t", "alias": "now"}}, {"add": {"index": "single", "alias": "now"}}]
+        must("its move", c.call(0, "POST", "/_aliases", {"actions": move}))
+        replies = ask_on_waking(c, paused, [("PUT", f"/now/_doc/{i}", {"k": 1}) for i in ids])
+        wrong = [r for status, r in replies if status < 300 and r["_index"] != "single"]
+        complaint = "writes went to the wrong index"
     else:
         while c.call(0, "PUT", "/t/_doc/1", {"k": 1})[0] not in (200, 201):
             time.sleep(0.1)

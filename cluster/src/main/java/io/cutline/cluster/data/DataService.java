@@ -33,13 +33,13 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
 
 /** The replicas of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
 public final class DataService implements LocalShards, Timelines, AutoCloseable {
     private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(30);
     private static final Duration GAUGE_DISK_EVERY = Duration.ofSeconds(1);
-    private static final Duration WAIT_FOR_A_SECOND_CLOCK = Duration.ofSeconds(1);
     private static final int MAX_QUEUED_READS = 10_000;
 
     private final String self;
@@ -275,21 +275,16 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         }
         // A quorum's replies have their clocks in them. An only voter has none, and must serve even if it reaches
         // nobody.
-        OtherClocks clocks = catalog.otherClocks();
-        OtherClocks.Check clock = replica.raft().status().members().size() > 1 || clocks.areOutOfReach()
-                ? OtherClocks.Check.NONE
-                : clocks.check();
+        Supplier<CompletableFuture<?>> clock =
+                (replica.raft().status().members().size() > 1 ? OtherClocks.NONE : catalog.otherClocks()).catchUp();
         return replica.answer(
                 request,
-                reply -> clock.outcome(WAIT_FOR_A_SECOND_CLOCK)
-                        .exceptionally(_ -> false)
-                        .thenCompose(_ -> catalog.writeLeased())
-                        .thenApply(state -> {
-                            fence(replica, request.group(), state).ifPresent(reason -> {
-                                throw ErrorCode.UNAVAILABLE.error(reason);
-                            });
-                            return reply;
-                        }));
+                reply -> clock.get().thenCompose(_ -> catalog.writeLeased()).thenApply(state -> {
+                    fence(replica, request.group(), state).ifPresent(reason -> {
+                        throw ErrorCode.UNAVAILABLE.error(reason);
+                    });
+                    return reply;
+                }));
     }
 
     /** Why this state lets the replica serve nothing. One that is given up closes only a moment after the news. */

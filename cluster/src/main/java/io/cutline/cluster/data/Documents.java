@@ -152,7 +152,7 @@ public final class Documents {
         ClusterState known = catalog.state();
         // Nothing fences the index that an alias used to name, so a node that is out of touch must not go by one.
         boolean isAlias = known.index(name).isEmpty() && !known.named(name).isEmpty();
-        return (isAlias ? catalog.leased() : CompletableFuture.completedFuture(known))
+        return (isAlias ? catalog.surelyLeased() : CompletableFuture.completedFuture(known))
                 .thenCompose(state -> state.resolve(name, forWrites)
                         .filter(IndexInfo::open)
                         .map(CompletableFuture::completedFuture)
@@ -172,7 +172,7 @@ public final class Documents {
      * the groups of a deleted index are fenced.
      */
     public CompletableFuture<IndexInfo> describe(String name) {
-        return context.catalog().leased().thenCompose(_ -> resolve(name));
+        return context.catalog().surelyLeased().thenCompose(_ -> resolve(name));
     }
 
     /**

@@ -98,10 +98,14 @@ public final class Logins {
     }
 
     /**
-     * Completes once {@link #users} has every change that {@link #awaitKnown} has let be acknowledged. That usually takes no
-     * message and no time. Fails with UNAVAILABLE on a node that has no write lease, or reaches no majority of any group.
+     * Completes once {@link #users} has every change that {@link #awaitKnown} has let be acknowledged. That usually takes one
+     * reply of any peer, for its clock. Fails with UNAVAILABLE on a node that has no write lease, or reaches no majority of any group.
      */
     public CompletableFuture<Void> current() {
+        return catalog.otherClocks().catchUp().get().thenCompose(_ -> leased());
+    }
+
+    private CompletableFuture<Void> leased() {
         if (catalog.holdsLease()) {
             return CompletableFuture.completedFuture(null);
         }

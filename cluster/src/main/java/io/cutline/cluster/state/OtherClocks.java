@@ -2,6 +2,7 @@ package io.cutline.cluster.state;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** What other clocks say of this node's. A hypervisor can stop that, and a cut or a lease would then seem younger than it is. */
 public interface OtherClocks {
@@ -16,6 +17,12 @@ public interface OtherClocks {
     /** Begins to find out whether all is known. Call it before reading an age or a lease, and ask for the outcome before anyone is told. */
     default Check check() {
         return Check.NONE;
+    }
+
+    /** As {@link #check}, for what must go on even on a node that reaches nobody. Read the lease once the future has completed. */
+    default Supplier<CompletableFuture<?>> catchUp() {
+        Check check = areOutOfReach() ? Check.NONE : check();
+        return () -> check.outcome(Duration.ofSeconds(1)).exceptionally(_ -> false);
     }
 
     /** Whether a check has run out of patience, and no peer has answered since. */

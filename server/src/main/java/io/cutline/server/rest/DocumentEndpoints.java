@@ -276,7 +276,7 @@ public final class DocumentEndpoints {
     private List<String> membersOf(String name) {
         List<IndexInfo> named = catalog.state().index(name).isPresent()
                 ? List.of()
-                : catalog.leased().join().named(name);
+                : catalog.surelyLeased().join().named(name);
         return named.isEmpty()
                 ? List.of(name)
                 : named.stream().map(IndexInfo::name).toList();

@@ -123,7 +123,7 @@ final class Compiler {
             }
             return compile(tokens, declared, zone, watch.await(catalog.sync().copy()), watch);
         }
-        ClusterState leased = planned.compiled().listsIndices() ? watch.await(catalog.leased()) : known;
+        ClusterState leased = planned.compiled().listsIndices() ? watch.await(catalog.surelyLeased()) : known;
         return leased.version() == known.version() ? planned : compile(tokens, declared, zone, leased, watch);
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
@@ -26,6 +27,11 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
     @Override
     public CompletableFuture<ClusterState> sync() {
         return whole.sync().thenApply(this::readable);
+    }
+
+    @Override
+    public OtherClocks otherClocks() {
+        return whole.otherClocks();
     }
 
     @Override
