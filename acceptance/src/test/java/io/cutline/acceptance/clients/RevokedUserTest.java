@@ -66,6 +66,39 @@ class RevokedUserTest {
         }
     }
 
+    @Test
+    void afterALossOfMetadataUsersAndRolesReturnOnlyByName() throws IOException {
+        try (SecuredCluster cluster = new SecuredCluster(LocalCluster.ofNodes(3))) {
+            Login ana = cluster.user("ana", "'*': 'admin'");
+            Login bob = cluster.user("bob", "");
+            cluster.send(cluster.admin, "PUT /_security/role/ops", "{'rights': {'*': 'admin'}}")
+                    .require();
+            cluster.send(cluster.admin, "PUT /_security/user/bob", "{'roles': ['ops']}")
+                    .require();
+            deleteAnaUnheard(cluster).require();
+            leaveAlone(cluster);
+            sendAway(cluster, cluster.admin, "POST /_cluster/_accept_metadata_loss")
+                    .require();
+            assertThat(sendAway(cluster, bob, "POST /_security/_resume/bob").status())
+                    .isEqualTo(401);
+            assertThat(sendAway(cluster, cluster.admin, "POST /_security/_resume/bob,nobody")
+                            .body())
+                    .contains("no such user or role");
+            assertThat(sendAway(cluster, bob, "GET /").status()).isEqualTo(401);
+
+            sendAway(cluster, cluster.admin, "POST /_security/_resume/bob").require();
+            assertThat(sendAway(cluster, bob, "POST /_security/_resume/ops").status())
+                    .isEqualTo(403);
+            sendAway(cluster, cluster.admin, "POST /_security/_resume/ops").require();
+            assertThat(sendAway(cluster, bob, "GET /_security/user")
+                            .require()
+                            .at("/ana/suspended")
+                            .asBoolean())
+                    .isTrue();
+            assertThat(sendAway(cluster, ana, "GET /").status()).isEqualTo(401);
+        }
+    }
+
     private static Response deleteAnaUnheard(SecuredCluster cluster) {
         deafen(cluster);
         return cluster.send(cluster.admin, "DELETE /_security/user/ana", "");
