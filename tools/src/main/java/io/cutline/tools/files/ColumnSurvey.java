@@ -25,7 +25,7 @@ final class ColumnSurvey {
     private static final Pattern SPACED = Pattern.compile("(?!.{11}$)-?[1-9]\\d{0,2}( \\d{3}){1,6}");
 
     /** With a year of four digits, in any language, and perhaps with a time. */
-    private static final Pattern SOME_DATE = Pattern.compile(
+    static final Pattern SOME_DATE = Pattern.compile(
             "((DAY_(DAY|MONTH)|MONTH_DAY)_YEAR|YEAR_(DAY|MONTH)_DAY[.\u65e5]?)([ ,T]+\\d\\d?[:.]\\d\\d.*)?"
                     .replace("DAY", "[0-3]?\\d")
                     .replace("MONTH", "\\p{L}{3,12}")

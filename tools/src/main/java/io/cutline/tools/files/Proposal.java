@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Guesses a mapping under which the documents that it was shown can be loaded. */
 final class Proposal {
@@ -26,10 +27,16 @@ final class Proposal {
     private static final Set<String> STRINGS = Set.of("date", "keyword", "text");
     private static final Map<String, String> NARROWER = Map.of("double", "long", "text", "keyword");
 
+    /** As text, these are in another order than what they stand for. */
+    private static final Pattern MISORDERED =
+            Pattern.compile("-?(0|[1-9]\\d*)\\.\\d\\d|(?!\\d{4})" + ColumnSurvey.SOME_DATE);
+
     private final Map<String, String> declared;
     private final Map<String, String> chosen;
     private final Map<String, Set<String>> seen = new LinkedHashMap<>();
     private final Map<String, Cell> firstRounded = new HashMap<>();
+    private final Map<String, Cell> firstMisordered = new HashMap<>();
+    private final Set<String> withWords = new HashSet<>();
 
     /**
      * @param declared the types that the file gives
@@ -75,6 +82,9 @@ final class Proposal {
                 if (line <= SAMPLE_LINES || kinds.contains(NARROWER.get(kind))) {
                     kinds.add(kind);
                 }
+                if (value.isTextual() && !declared.containsKey(name) && !withWords.contains(name)) {
+                    showString(new Cell(line, name, value.asText()));
+                }
                 // JSON with a point is a double already, which a decimal that a file declares is not.
                 if ((declared.containsKey(name) ? value.isNumber() : value.isIntegralNumber())
                         && value.decimalValue().precision() > NumbersSeen.ALWAYS_EXACT_DIGITS
@@ -86,12 +96,33 @@ final class Proposal {
         }
     }
 
+    private void showString(Cell cell) {
+        if (MISORDERED.matcher(cell.text()).matches()) {
+            firstMisordered.putIfAbsent(cell.column(), cell);
+        } else if (!cell.text().isEmpty() && DecimalMark.POINT.read(cell.text()).isEmpty()) {
+            withWords.add(cell.column());
+            firstMisordered.remove(cell.column());
+        }
+    }
+
     /** Types by dotted name, in the order first seen. */
     Map<String, String> types() throws Ambiguity {
         for (String name : chosen.keySet()) {
             if (!seen.containsKey(name)) {
                 throw new Ambiguity("--type names " + name + ", and it has no such field");
             }
+        }
+        List<String> doubts = seen.keySet().stream()
+                .filter(name -> firstMisordered.containsKey(name)
+                        && !chosen.containsKey(name)
+                        && typeOfField(name).equals("keyword"))
+                .map(firstMisordered::get)
+                .map(cell ->
+                        "%s, a string that may stand for an amount or a date; give %s, or double, or first create the index with that date's format"
+                                .formatted(cell, cell.asText()))
+                .toList();
+        if (!doubts.isEmpty()) {
+            throw new Ambiguity(String.join("\n", doubts));
         }
         Map<String, String> types = new LinkedHashMap<>();
         for (String name : seen.keySet()) {
