@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
+import io.cutline.cluster.state.IndexSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,15 +32,25 @@ class TwoHistoriesTest {
     void aGivenUpMajorityStaysAClusterUntilAnOperatorChooses(boolean choosesIt) throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             writeToThree(cluster);
-            GroupInfo group = cluster.groups("a").getFirst();
             // That cuts n2 off, but for greetings, until the override takes it into a history of its own.
             cluster.node(2).transport().joinHistory(-1);
             cluster.node(2).admin().acceptMetadataLoss().join();
-            cluster.node(2).admin().acceptDataLoss("a").join();
+            cluster.awaitProblem(2, "node n0 is in another history");
+            assertThatThrownBy(cluster.node(2).admin().acceptDataLoss("a")::join)
+                    .hasMessageContaining("[n0, n1] may still have");
+            cluster.node(2)
+                    .admin()
+                    .createIndex("b", new IndexSettings(1, 0, 1), TestCluster.MAPPING)
+                    .join();
+            cluster.createIndex("b", 1, 2);
+            GroupInfo dropped = cluster.node(choosesIt ? 2 : 0)
+                    .catalog()
+                    .state()
+                    .requireIndex("b")
+                    .groupOf(0);
 
             assertThat(cluster.awaitProblem(0, "an operator gave up node n0").status())
                     .isEqualTo(Health.Status.RED);
-            cluster.awaitProblem(2, "cutline admin rejoin");
             cluster.write("a", 10);
             throughout().until(() -> cluster.count("a") == 20);
 
@@ -52,8 +63,9 @@ class TwoHistoriesTest {
                 cluster.crash(node);
             }
             cluster.start(losers).awaitGreen();
-            cluster.assertEveryReplicaHas("a", choosesIt ? 20 : 10);
-            cluster.assertIsKeptAsForgotten(losers[0], group);
+            cluster.assertEveryReplicaHas("a", 20);
+            assertThat(cluster.groups("b")).extracting(GroupInfo::id).doesNotContain(dropped.id());
+            cluster.assertIsKeptAsForgotten(losers[0], dropped);
         }
     }
 

@@ -63,12 +63,19 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
             return List.of();
         }
         return group.hosts().stream()
-                .filter(node -> reports.containsKey(node) || (current && state.isUp(node)))
+                .filter(node -> reports.containsKey(node) || (current && (state.isUp(node) || runsOutside(node))))
                 .filter(node -> report(group, node)
                                 .filter(report -> isDecided(report) && !isAboutToJoin(node, report))
                                 .isEmpty()
                         && !mayBeACopy(group, node))
                 .toList();
+    }
+
+    /** Whether the node has lately been heard from in another history of the metadata. Its replicas come back if it rejoins. */
+    private boolean runsOutside(String node) {
+        return reports.values().stream()
+                .flatMap(report -> report.doubts().stream())
+                .anyMatch(doubt -> doubt.outsider().equals(Optional.of(node)));
     }
 
     /** Whether the node keeps an intact replica closed, since that last served at another address. */

@@ -42,6 +42,8 @@ public final class Histories implements AutoCloseable {
     private static final Duration LEAST_REST = Duration.ofSeconds(1);
     private static final Duration LONGEST_REST = Duration.ofSeconds(15);
 
+    private static final String UNJUDGED = "its own history may still have a leader";
+
     record Write(long history, UUID group, Machine.Position position) {}
 
     /** These two go by address, since calls by name do not pass between histories. This one gives a state that a quorum has just confirmed. */
@@ -57,7 +59,7 @@ public final class Histories implements AutoCloseable {
     private final MetadataClient client;
     private final DataFolder folder;
     private final ThreadScheduler thread = new ThreadScheduler("histories");
-    private volatile String objection = "its own history may still have a leader";
+    private volatile String objection = UNJUDGED;
 
     /** @param applied gives what this node's open replica of a group has applied, unless the group has gone on without it */
     public Histories(
@@ -91,7 +93,7 @@ public final class Histories implements AutoCloseable {
         long start = thread.nanoTime();
         Optional<Stranger> successor = discovery.successors().stream().findFirst();
         if (successor.isEmpty() || client.leader().isPresent()) {
-            objection = "its own history may still have a leader";
+            objection = UNJUDGED;
             thread.schedule(LOOK_EVERY, this::look);
             return;
         }
@@ -118,7 +120,7 @@ public final class Histories implements AutoCloseable {
         if (found.isPresent()) {
             if (!objection.equals(found.get())) {
                 objection = found.get();
-                doubts().forEach(doubt -> LOG.warn("{}", doubt.text()));
+                ownDoubt().ifPresent(doubt -> LOG.warn("{}", doubt.text()));
             }
         } else if (!mayBeServing.getAsBoolean() && stored.cross(crossing.own(), theirs)) {
             LOG.info("Joined the history that an accepted loss of the metadata began, which drops nothing");
@@ -209,21 +211,24 @@ public final class Histories implements AutoCloseable {
     }
 
     public List<Doubt> doubts() {
-        List<Stranger> successors = discovery.successors();
-        if (!successors.isEmpty()) {
-            return List.of(Doubt.fatal(
-                    ("an operator gave up node %s, and nodes %s go on in another history of the metadata. It does not join "
-                                    + "them by itself, since %s. To drop what they lack, run: cutline admin rejoin --http %s")
-                            .formatted(self.name(), names(successors), objection, self.http())));
-        }
-        return discovery.strangers().stream()
-                .map(other -> new Doubt(
-                        ("node %s is in another history of the metadata, and may hold what this one lacks: see its own health. "
-                                        + "To drop that, run: cutline admin rejoin --http %s")
-                                .formatted(other.name(), other.http()),
-                        false,
-                        Optional.of(other.name())))
+        return Stream.concat(ownDoubt().stream(), discovery.strangers().stream().map(Histories::doubtAbout))
                 .toList();
+    }
+
+    private Optional<Doubt> ownDoubt() {
+        String text =
+                "an operator gave up node %s, and nodes %s go on in another history of the metadata. It does not join "
+                        + "them by itself, since %s. To drop what they lack, run: cutline admin rejoin --http %s";
+        return Optional.of(names(discovery.successors()))
+                .filter(successors -> !successors.isEmpty())
+                .map(successors -> Doubt.fatal(text.formatted(self.name(), successors, objection, self.http())));
+    }
+
+    private static Doubt doubtAbout(Stranger other) {
+        String text =
+                "node %s is in another history of the metadata, and may hold what this one lacks: see its own health. "
+                        + "To drop that, run: cutline admin rejoin --http %s";
+        return new Doubt(text.formatted(other.name(), other.http()), false, Optional.of(other.name()));
     }
 
     private static List<String> names(List<Stranger> strangers) {
