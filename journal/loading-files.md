@@ -31,7 +31,8 @@ So Commons CSV parses the file under each delimiter, and `java.time` each date u
 Still unnoticed: a file of only text with no header, a table parted by spaces, `NA` in unquoted text, and pandas' default JSON, which is one document.
 
 **What it costs.** At first a CSV file was read three times. A million rows of six columns, into one node on a busy machine, took 26 and 29 s, against 15 and 15 at ba9da66c. The first version took 39 s: it tried
-every date pattern on any text of three words, and a regular expression on every plain number. Of 75 ways to save one table, none is misread but for serial days, which stay numbers. Sixteen are refused with their cause.
+every date pattern on any text of three words, and a regular expression on every plain number. Since the survey stands in for the rehearsal when no row is bad, it takes 23 and 22 s, against 16 and 15, run in turn. The survey is the rest.
+Of 75 ways to save one table, none is misread but for serial days, which stay numbers. Sixteen are refused with their cause.
 Some files that loaded rightly are now asked about, such as one whose only fractions have three places. `COPY`'s rows of nothing but NULLs are passed over with a spreadsheet's empty rows.
 
 **Tests.** `DataFileTest`, `LoadTest`, and kinds 11 to 14 of `repro/answers_differ.py`.

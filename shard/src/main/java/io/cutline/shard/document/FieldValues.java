@@ -15,7 +15,9 @@ import java.math.RoundingMode;
 import java.net.Inet6Address;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.UnicodeUtil;
@@ -54,6 +56,9 @@ final class FieldValues {
     /** Null unless the mapping names some. */
     private final DateFormats formats;
 
+    /** The same field with {@code "coerce": true}, which tells a malformed value from one that would only lose something. Or null. */
+    private final FieldValues withLoss;
+
     private final Object nullValue;
 
     FieldValues(Mapping.Field field) {
@@ -67,7 +72,14 @@ final class FieldValues {
         scalingFactor = Double.parseDouble(field.options().getOrDefault(FieldOption.SCALING_FACTOR, "1"));
         formats =
                 field.has(FieldOption.FORMAT) ? new DateFormats(field.options().get(FieldOption.FORMAT)) : null;
+        withLoss = ignoresMalformed && coerces && !mayLose ? withLoss(field) : null;
         nullValue = field.has(FieldOption.NULL_VALUE) ? readNullValue() : null;
+    }
+
+    private static FieldValues withLoss(Mapping.Field field) {
+        Map<FieldOption, String> options = new EnumMap<>(field.options());
+        options.put(FieldOption.COERCE_WITH_LOSS, "");
+        return new FieldValues(new Mapping.Field(field.name(), field.type(), options));
     }
 
     private Object readNullValue() {
@@ -118,7 +130,10 @@ final class FieldValues {
         Json.text(json);
         try {
             return convert(json, token);
-        } catch (CutlineException _) {
+        } catch (CutlineException refusal) {
+            if (withLoss != null && withLoss.read(json) != null) {
+                throw refusal;
+            }
             return null;
         }
     }

@@ -71,6 +71,8 @@ class FieldOptionsTest {
             IP            ; ;                          '::1'               ; ::1
             IP            ; ;                          '10.1'              ; refused
             INTEGER       ; IGNORE_MALFORMED=;         'many'              ; null
+            INTEGER       ; IGNORE_MALFORMED=;         19.99               ; refused
+            INTEGER       ; IGNORE_MALFORMED=;         '007'               ; refused
             INTEGER       ; IGNORE_MALFORMED=;         [1,2]               ; refused
             LONG          ; ARRAY=;                    7                   ; [7]
             LONG          ; ARRAY=;                    []                  ; []

@@ -42,7 +42,8 @@ final class EarlierEdition {
                                     .asLong()
                     > sources.size();
         } catch (RestClient.Failure e) {
-            if (e.mayPass()) {
+            // Such a node answers 503 for ever.
+            if (e.mayPass() && !e.getMessage().contains("--no-queries")) {
                 throw e;
             }
             throw new IllegalStateException(
