@@ -129,11 +129,11 @@ class RowByRowTest {
         twins.load(Fixture.tables(twins.postgres(), GuardedSubqueriesTest.TABLES), Layout.ORDINARY);
         BitSet seen = new BitSet();
 
-        fetch(twins, 100_000, seen);
-        assertThat(seen.cardinality()).isEqualTo(100_002);
+        fetch(twins, 30_000, seen);
+        assertThat(seen.cardinality()).isEqualTo(30_002);
 
         seen.clear();
-        assertThatThrownBy(() -> fetch(twins, 2_200_000, seen)).hasMessageContaining("out of range");
+        assertThatThrownBy(() -> fetch(twins, 200_000, seen)).hasMessageContaining("out of range");
         assertThat(seen.cardinality()).isPositive();
     }
 
@@ -144,9 +144,11 @@ class RowByRowTest {
             connection.setAutoCommit(false);
             statement.setFetchSize(10_000);
             try (ResultSet rows = statement.executeQuery("SELECT 9 + generate_series(1, " + before
-                    + ") UNION ALL SELECT id FROM t WHERE id > 0 AND " + TRUE_AT_SECOND_RUN)) {
+                    + "), repeat('x', 100) UNION ALL SELECT id, s FROM t WHERE id > 0 AND " + TRUE_AT_SECOND_RUN)) {
                 while (rows.next()) {
-                    assertThat(seen.get(rows.getInt(1))).isFalse();
+                    if (seen.get(rows.getInt(1))) {
+                        throw new AssertionError("a row came twice");
+                    }
                     seen.set(rows.getInt(1));
                 }
             }

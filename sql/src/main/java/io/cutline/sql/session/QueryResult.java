@@ -196,8 +196,8 @@ final class QueryResult implements Result {
     }
 
     private Optional<Run> runAfter(CutlineException failure) {
-        firstFailure = Optional.of(failure).filter(e -> e.code().isAboutValues());
-        if (firstFailure.isPresent()) {
+        if (failure.code().isAboutValues()) {
+            firstFailure = Optional.of(failure);
             // A subquery that is joined is computed for more rows than reach it.
             return run.again();
         }
