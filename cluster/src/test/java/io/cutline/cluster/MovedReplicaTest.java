@@ -64,6 +64,22 @@ class MovedReplicaTest {
         cluster.assertNothingLost("a");
     }
 
+    @Test
+    void aCleanStopShowsUpAnOlderDiskAtTheSameAddress() throws IOException {
+        cluster.crash(3);
+        Path old = cluster.copyDisk(3);
+        cluster.start(3).awaitGreen();
+        cluster.write("a", 10);
+        cluster.stop(3);
+        cluster.restoreDisk(3, old);
+
+        assertThat(cluster.start(3).awaitProblem(0, "when it last stopped").status())
+                .isEqualTo(Health.Status.RED);
+        cluster.admin().acceptDataLoss("a").join();
+        cluster.awaitGreen();
+        cluster.assertEveryReplicaHas("a", 10);
+    }
+
     private void assertIsInDoubt(int address, Path disk) throws IOException {
         cluster.startAs(address, "n3", disk);
         cluster.awaitProblem(0, "this disk may be a copy");

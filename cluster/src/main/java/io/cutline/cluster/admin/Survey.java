@@ -78,14 +78,15 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
                 .anyMatch(doubt -> doubt.outsider().equals(Optional.of(node)));
     }
 
-    /** Whether the node keeps an intact replica closed, since that last served at another address. */
+    /** Whether the node keeps an intact replica closed, since that may not be the one that last served. */
     boolean mayBeACopy(GroupInfo group, String node) {
         return report(group, node)
                         .filter(report -> report.intact() && report.running().isEmpty())
                         .isPresent()
                 && LastServed.in(state, group.id(), node)
-                        .filter(note ->
-                                !note.address().equals(state.nodes().get(node).transport()))
+                        .filter(note -> note.stop().isPresent()
+                                || !note.address()
+                                        .equals(state.nodes().get(node).transport()))
                         .isPresent();
     }
 

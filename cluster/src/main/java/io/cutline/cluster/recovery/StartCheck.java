@@ -7,6 +7,7 @@ import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.raft.CheckedFile;
+import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
@@ -60,35 +61,40 @@ public final class StartCheck {
                         .noneMatch(listed -> listed.id().equals(group.id()) && listed.isOn(self.name()))) {
             return Optional.of("its node has yet to store the metadata that lists it");
         }
-        Optional<LastServed> note = noteOn(group).filter(_ -> replica.has(Mark.WHOLE));
-        if (note.isEmpty() || note.get().vouchesFor(self.transport(), Optional.empty()) || isAsItStopped(note.get())) {
-            return Optional.empty();
-        }
-        return Optional.of(
-                ("it may be the only replica, and last served at %s, so this disk may be a copy that lacks later "
-                                + "writes. Start the original there. To go on with this disk, run: cutline admin accept-data-loss %s")
-                        .formatted(
-                                note.get().address(),
-                                metadata.state()
-                                        .indexOf(group.id())
-                                        .map(IndexInfo::name)
-                                        .orElse("")));
+        return noteOn(group)
+                .filter(note -> replica.has(Mark.WHOLE) && !isVouchedForBy(note))
+                .map(this::describe);
+    }
+
+    private String describe(LastServed note) {
+        String why = note.address().equals(self.transport())
+                ? "this disk lacks writes that it had when it last stopped. Start it on the right disk"
+                : "last served at " + note.address()
+                        + ", so this disk may be a copy that lacks later writes. Start the original there";
+        return "it may be the only replica, and %s. To go on with this disk, run: cutline admin accept-data-loss %s"
+                .formatted(
+                        why,
+                        metadata.state()
+                                .indexOf(note.group())
+                                .map(IndexInfo::name)
+                                .orElse(""));
     }
 
     /** The files of a closed replica stay as they are, so they are not read again for a note that they did not match. */
-    private boolean isAsItStopped(LastServed note) {
-        if (note.stop().isEmpty() || unmatched.contains(note)) {
-            return false;
+    private boolean isVouchedForBy(LastServed note) {
+        boolean hasStayed = note.address().equals(self.transport());
+        if (note.stop().isEmpty()) {
+            return hasStayed;
         }
         try {
-            if (note.vouchesFor(self.transport(), Optional.of(lastWriteOf(note.group())))) {
-                return true;
+            if (!unmatched.contains(note) && !note.vouchesFor(self.transport(), lastWriteOf(note.group()))) {
+                unmatched.add(note);
             }
-        } catch (IOException e) {
-            LOG.warn("Cannot tell how far the replica of group {} got: {}", note.group(), e.toString());
+        } catch (IOException unreadable) {
+            // Opening finds the damage again, and tells the operator what can be kept.
+            return hasStayed && unreadable instanceof CorruptReplicaException;
         }
-        unmatched.add(note);
-        return false;
+        return !unmatched.contains(note);
     }
 
     /**

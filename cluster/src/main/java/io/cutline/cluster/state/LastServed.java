@@ -24,8 +24,13 @@ public record LastServed(UUID group, String node, String address, int epoch, Opt
             long term, long index, @Added(tag = 6) long token) {}
 
     /** Whether a replica at that address, whose last write is that, has all that it acknowledged. */
-    public boolean vouchesFor(String itsAddress, Optional<Stop> itsLastWrite) {
-        return address.equals(itsAddress) || (stop.isPresent() && stop.equals(itsLastWrite));
+    public boolean vouchesFor(String itsAddress, Stop itsLastWrite) {
+        if (!address.equals(itsAddress)) {
+            return stop.equals(Optional.of(itsLastWrite));
+        }
+        // The note of a stop may be logged only after the node has started again, so there it may have got further.
+        return stop.filter(last -> last.index() > itsLastWrite.index() || last.term() > itsLastWrite.term())
+                .isEmpty();
     }
 
     public LastServed stoppedAt(Stop lastWrite) {

@@ -315,7 +315,7 @@ final class HistoryWorld {
             return false;
         }
         Optional<LastServed> note = LastServed.in(leader.state, group.id(), node.name);
-        if (note.filter(known -> !known.vouchesFor(node.address, Optional.of(lastWrite(node, group.id()))))
+        if (note.filter(known -> !known.vouchesFor(node.address, lastWrite(node, group.id())))
                 .isPresent()) {
             seen.add("copy held back");
             return false;
