@@ -216,19 +216,21 @@ public final class Histories implements AutoCloseable {
     }
 
     private Optional<Doubt> ownDoubt() {
-        String text =
-                "an operator gave up node %s, and nodes %s go on in another history of the metadata. It does not join "
-                        + "them by itself, since %s. To drop what they lack, run: cutline admin rejoin --http %s";
         return Optional.of(names(discovery.successors()))
                 .filter(successors -> !successors.isEmpty())
-                .map(successors -> Doubt.fatal(text.formatted(self.name(), successors, objection, self.http())));
+                .map(successors -> Doubt.fatal(
+                        ("an operator gave up node %s, and nodes %s go on in another history of the metadata. It does not join "
+                                        + "them by itself, since %s. To drop what they lack, run: cutline admin rejoin --http %s")
+                                .formatted(self.name(), successors, objection, self.http())));
     }
 
     private static Doubt doubtAbout(Stranger other) {
-        String text =
-                "node %s is in another history of the metadata, and may hold what this one lacks: see its own health. "
-                        + "To drop that, run: cutline admin rejoin --http %s";
-        return new Doubt(text.formatted(other.name(), other.http()), false, Optional.of(other.name()));
+        return new Doubt(
+                ("node %s is in another history of the metadata, and may hold what this one lacks: see its own health. "
+                                + "To drop that, run: cutline admin rejoin --http %s")
+                        .formatted(other.name(), other.http()),
+                false,
+                Optional.of(other.name()));
     }
 
     private static List<String> names(List<Stranger> strangers) {
