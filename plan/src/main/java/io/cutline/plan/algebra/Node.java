@@ -239,7 +239,7 @@ public sealed interface Node {
     record Apply(Node input, Expr reached, List<Expr> values, List<Ref> results, Call call) implements Node {
         /** Its trees are no inputs: they read nothing but its variables, and are planned by themselves. */
         public record Call(
-                Plan.Apply.Kind kind, List<Ref> variables, Node forOne, Optional<Node> forMany, boolean isRepeatable) {}
+                Plan.Apply.Use kind, List<Ref> variables, Node forOne, Optional<Node> forMany, boolean isRepeatable) {}
 
         @Override
         public List<Ref> columns() {

@@ -7,7 +7,7 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.plan.logical.Plan;
-import io.cutline.plan.logical.Plan.Apply.Kind;
+import io.cutline.plan.logical.Plan.Apply.Use;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
@@ -34,13 +34,13 @@ final class RowByRow {
     /** Adds the values of a subquery, which are NULL for the rows that fail the guards. */
     Node.Apply value(Node outer, Guards guards, Function<Node, Joined> subquery) {
         Joined alone = subquery.apply(Node.oneRow());
-        return apply(Kind.VALUE, outer, reached(guards), alone, subquery, workspace.fresh(alone.values()));
+        return apply(Use.VALUE, outer, reached(guards), alone, subquery, workspace.fresh(alone.values()));
     }
 
     /** A join whose right side reads the left's columns. */
     Node lateral(boolean keepsUnmatched, Node left, Node right) {
         return apply(
-                keepsUnmatched ? Kind.LEFT : Kind.INNER,
+                keepsUnmatched ? Use.LEFT : Use.INNER,
                 left,
                 Expr.TRUE,
                 new Joined(right, right.columns()),
@@ -55,7 +55,7 @@ final class RowByRow {
         Node below = rows instanceof Node.Filter filter ? filter.input() : rows;
         List<Ref> results = switch (below) {
             case Node.Expand expand -> expand.results();
-            case Node.Apply apply when apply.call().kind() != Kind.VALUE -> apply.results();
+            case Node.Apply apply when apply.call().kind() != Use.VALUE -> apply.results();
             default -> List.of();
         };
         List<Expr> conjuncts = Exprs.conjuncts(condition);
@@ -73,7 +73,7 @@ final class RowByRow {
     }
 
     private Node.Apply apply(
-            Kind kind, Node outer, Expr reached, Joined alone, Function<Node, Joined> subquery, List<Ref> results) {
+            Use kind, Node outer, Expr reached, Joined alone, Function<Node, Joined> subquery, List<Ref> results) {
         Node forOne = workspace.project(alone.rows(), alone.values());
         List<Ref> variables = outerVariables(forOne);
         Optional<Node> forMany = Optional.empty();

@@ -213,7 +213,7 @@ public sealed interface Plan {
         /** An {@link Expr.Subresult} of this number is the outer row's value of the variable that its column names. */
         public static final int OUTER_ROW = -1;
 
-        public enum Kind {
+        public enum Use {
             /** The subquery gives one row. A row that does not reach it gets NULLs. */
             @Tag(0)
             VALUE,
@@ -228,7 +228,7 @@ public sealed interface Plan {
          * @param forMany the routine that gives them for all that are {@link Given}, each followed by its outer row's number
          */
         public record Call(
-                Apply.Kind kind, List<Integer> variables, int forOne, Optional<Integer> forMany, List<Type> types) {}
+                Apply.Use kind, List<Integer> variables, int forOne, Optional<Integer> forMany, List<Type> types) {}
 
         @Override
         public List<Type> types() {

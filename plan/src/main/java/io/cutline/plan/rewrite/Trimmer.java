@@ -262,7 +262,7 @@ final class Trimmer {
         int width = apply.input().types().size();
         Plan.Apply.Call call = apply.call();
         List<Integer> results = Lists.map(Lists.filter(wanted, column -> column >= width), column -> column - width);
-        if (results.isEmpty() && call.kind() == Plan.Apply.Kind.VALUE) {
+        if (results.isEmpty() && call.kind() == Plan.Apply.Use.VALUE) {
             return trim(apply.input(), wanted);
         }
         // After the results comes the outer row's number.
