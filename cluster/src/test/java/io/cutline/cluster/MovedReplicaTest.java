@@ -1,6 +1,7 @@
 package io.cutline.cluster;
 
 import static io.cutline.cluster.TestCluster.throughout;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.Health;
