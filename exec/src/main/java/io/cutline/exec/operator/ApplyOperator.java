@@ -135,7 +135,7 @@ public final class ApplyOperator implements Sink {
     private void join(Batch rows, BuildSide results) {
         List<Type> types = Batches.types(rows);
         List<Type> joined = Lists.concat(types, call.types());
-        var kind = call.kind() == Plan.Apply.Kind.INNER ? Plan.Join.Kind.INNER : Plan.Join.Kind.LEFT;
+        var kind = call.kind() == Plan.Apply.Use.INNER ? Plan.Join.Kind.INNER : Plan.Join.Kind.LEFT;
         List<Expr> withoutNumbers = IntStream.range(0, joined.size())
                 .filter(column -> column != width)
                 .<Expr>mapToObj(column -> new Expr.Ref(column, joined.get(column)))
