@@ -6,16 +6,20 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.acceptance.clients.SecuredCluster;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.harness.local.Ports;
 import io.cutline.tools.client.Json;
+import io.cutline.tools.client.Login;
 import io.cutline.tools.client.Node;
 import io.cutline.tools.client.RestClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +38,8 @@ class OlderBuildTest {
     private static final String FORMAT_3 = "c8af770";
 
     private static final String FORMAT_4 = "f5f98ea";
+    private static final String LAST_OF_FORMAT_4 = "ba9da66c";
+    private static final String PASSWORD = "the same for all";
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Path HOME = Path.of(System.getProperty("cutline.home"));
 
@@ -165,6 +171,117 @@ class OlderBuildTest {
         } finally {
             require(cutline(HOME, "cluster", "stop", folder));
         }
+    }
+
+    /** The nodes are killed, so the writes since their restart are only in the logs, and must replay with the meaning that they had. */
+    @Test
+    void aSecuredClusterOfTheLastFormatOpensWholeAndIsThenRefusedByItsBuild() throws Exception {
+        Path older = olderBuild(LAST_OF_FORMAT_4);
+        Path cluster = dir.resolve("cluster");
+        String folder = "--dir=" + cluster;
+        require(secured(older, "security", "--dir=" + dir.resolve("keys"), "localhost"));
+        try {
+            require(secured(older, "cluster", "start", "--heap=512m", folder, "--base-port=" + Ports.freeRange(30)));
+            Https admin = new Https(cluster, "admin");
+            for (String user : List.of("ana", "gone")) {
+                admin.ok(
+                        "PUT /_security/user/" + user,
+                        "{'password': '" + PASSWORD + "', 'rights': {'copied': 'read'}}");
+            }
+            admin.ok("DELETE /_security/user/gone", "");
+            for (String index : List.of("copied", "single", "deleted")) {
+                admin.ok(
+                        "PUT /" + index,
+                        "{'settings': {'number_of_replicas': %d}, 'mappings': {'properties': {'o.g': {'type': 'long'}}}}"
+                                .formatted(index.equals("single") ? 0 : 2));
+                writeDottedKeys(admin, index, "committed");
+            }
+            require(secured(older, "cluster", "stop", folder));
+            require(secured(older, "cluster", "start", folder));
+            admin.awaitGreen();
+            admin.ok("DELETE /deleted", "");
+            for (String index : List.of("copied", "single")) {
+                writeDottedKeys(admin, index, "logged");
+                admin.ok("PUT /" + index + "/_mapping", "{'properties': {'late': {'type': 'keyword'}}}");
+            }
+            List<JsonNode> before = rowsAndDocuments(admin);
+            for (Node node : Node.readAll(cluster.resolve("cluster.json"))) {
+                ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly();
+            }
+            require(secured(older, "cluster", "stop", folder));
+
+            require(secured(HOME, "cluster", "start", folder));
+            admin.awaitGreen();
+            assertThat(rowsAndDocuments(admin)).hasSize(2 * 2 * 3 * 2).isEqualTo(before);
+            assertThat(admin.send("GET /deleted", "").status()).isEqualTo(404);
+            Https ana = new Https(cluster, "ana");
+            assertThat(ana.ok("GET /copied/_count", "").get("count").asInt()).isEqualTo(6);
+            assertThat(ana.send("PUT /copied/_doc/new", "{}").status()).isEqualTo(403);
+            assertThat(ana.send("GET /single/_count", "").status()).isEqualTo(403);
+            assertThat(new Https(cluster, "gone").send("GET /copied/_count", "").status())
+                    .isEqualTo(401);
+            admin.ok("PUT /single/_doc/new", "{}");
+        } finally {
+            require(secured(HOME, "cluster", "stop", folder));
+        }
+        for (String node : List.of("n0", "n1", "n2")) {
+            assertRefusedUntouched(older, cluster.resolve(node), "reads only format 4");
+        }
+    }
+
+    private static void writeDottedKeys(Https admin, String index, String prefix) {
+        List<String> updates = List.of("{'o.g': 3}", "{'o': {'g': null}}", "{'o': null}");
+        for (int i = 0; i < updates.size(); i++) {
+            admin.ok("PUT /" + index + "/_doc/" + prefix + i, "{'o.g': 2, 'late': 'w" + i + "'}");
+            admin.ok("POST /" + index + "/_update/" + prefix + i, "{'doc': " + updates.get(i) + "}");
+        }
+    }
+
+    private static List<JsonNode> rowsAndDocuments(Https admin) {
+        List<JsonNode> found = new ArrayList<>();
+        for (String index : List.of("copied", "single")) {
+            String query = "{'query': 'SELECT _id, _seq_no, * FROM " + index + " ORDER BY 1', 'freshness': 'latest'}";
+            for (JsonNode row : admin.ok("POST /_sql", query).get("rows")) {
+                found.add(row);
+                found.add(admin.ok("GET /" + index + "/_doc/" + row.get(0).asText(), ""));
+            }
+        }
+        return found;
+    }
+
+    /** One user of a secured cluster's first node. */
+    private final class Https {
+        private final String address;
+        private final Login login;
+
+        Https(Path cluster, String user) {
+            address = Node.readAll(cluster.resolve("cluster.json")).getFirst().http();
+            login = new Login(dir.resolve("keys/ca.pem"), user, PASSWORD);
+        }
+
+        RestClient.Response send(String request, String body) {
+            try (HttpClient http =
+                    HttpClient.newBuilder().sslContext(login.tls()).build()) {
+                return SecuredCluster.send(http, address, login, request, body);
+            }
+        }
+
+        JsonNode ok(String request, String body) {
+            return send(request, body).require();
+        }
+
+        void awaitGreen() {
+            assertThat(ok("GET /_cluster/health?wait_for_status=green&timeout=3m", "")
+                            .get("status")
+                            .asText())
+                    .isEqualTo("green");
+        }
+    }
+
+    private List<String> secured(Path home, String... arguments) {
+        Stream<String> login =
+                Stream.of("env", "CUTLINE_PASSWORD=" + PASSWORD, "CUTLINE_SECURITY=" + dir.resolve("keys/localhost"));
+        return Stream.concat(login, cutline(home, arguments).stream()).toList();
     }
 
     private static void write(RestClient rest, String index, int from, int to) {

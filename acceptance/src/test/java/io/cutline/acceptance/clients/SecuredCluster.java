@@ -24,7 +24,7 @@ import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
 /** Two nodes unless it is told otherwise, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
-final class SecuredCluster implements AutoCloseable {
+public final class SecuredCluster implements AutoCloseable {
     static final String SECRET = "eyes-only";
 
     final Path folder = Files.createTempDirectory("cutline-security");
@@ -103,8 +103,12 @@ final class SecuredCluster implements AutoCloseable {
         return send(nodes.node(0).http(), login, request, body);
     }
 
-    /** The request is a method and a path, and the body is JSON with single quotes. A null login sends none. */
     Response send(String address, Login login, String request, String body) {
+        return send(http, address, login, request, body);
+    }
+
+    /** The request is a method and a path, and the body is JSON with single quotes. A null login sends none. */
+    public static Response send(HttpClient http, String address, Login login, String request, String body) {
         String[] parts = request.split(" ", 2);
         HttpRequest.Builder made = HttpRequest.newBuilder(URI.create("https://" + address + parts[1]))
                 .method(parts[0], HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
