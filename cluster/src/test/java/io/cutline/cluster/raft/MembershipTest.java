@@ -139,6 +139,8 @@ class MembershipTest {
             group.writeAndTruncate();
             LogEntryProto alone = group.log("a").configuration().orElseThrow();
             group.start("b", List.of("a"));
+            Path mark = group.log("b").root().resolve("committed");
+            byte[] firstMark = Files.readAllBytes(mark);
             group.leader().replica.changeMembers(List.of("a", "b")).join();
             group.assertWhole();
             group.stop("a", "b");
@@ -152,7 +154,7 @@ class MembershipTest {
                                             .setConfigurationEntry(joint)
                                             .build()
                                     : alone);
-            Files.write(group.log("b").root().resolve("committed"), new byte[0]);
+            Files.write(mark, firstMark);
             group.wipe("a");
 
             group.start("a", List.of("a", "b"));
