@@ -1,0 +1,44 @@
+# Merging the shelved engine
+
+**The problem.** 2b570f3 and ba9da66c both start from f5f98ea. The first has 57,000 lines of engine, SQL and tools, and holds 1,500 joins a second where the second does not. The second has some hundred fixes, and was released.
+A cherry-pick left 239 files in conflict.
+
+| option | outcome |
+| --- | --- |
+| Take its features one at a time | Not tried. It is one commit, and its features share `Scans`, `JoinTable`, `Step` and `Type` |
+| Merge all of it | Its splitting of groups deleted the last copy of 1,001 of 2,000 documents, and disagrees with the ledger and the lineages in ways that give no conflict |
+| **The engine whole, over ba9da66c's `cluster` and `cut`** | Chosen. The fixes are thickest in `cluster`, and the engine's value lies elsewhere |
+
+The conflicts were committed as they were, and resolved module by module. So the commits from 9ceafc7f to d76dd425 do not all compile: skip them in a bisection.
+
+**Left in 2b570f3:** splits, wire levels and rolling upgrades, the timings and placement for small nodes, and its second fixes of bugs that ba9da66c had fixed (`Workspace`, `FlushedMemtables`, its `ColdStart`, its ways of stopping a loop).
+
+**Formats.** Both builds claimed format 4 and wire version 5 for different bytes. They are now 5 and 6. A folder of ba9da66c opens whole, and one of 2b570f3 is refused untouched.
+
+## Conflicts that git did not show
+
+| rule of ba9da66c | test |
+| --- | --- |
+| What is evaluated twice must agree | `ArrayValuesTest`, `UnrepeatableInputsTest` |
+| A guarded subquery fails for no other row | `TermsTest`, `GatesTest`, `GuardedSubqueriesTest` |
+| A group's mapping only grows, and a stored value is trusted only as it was parsed | `MappingTest`, `RetypedFieldTest` |
+| A new field is checked against the groups | `AcceptedLossTest` |
+| A change of rights is judged when it is applied, and no node goes by old ones | `MetadataMachineTest`, `RevokedUserTest`, `LoginsTest` |
+| A request is judged again after its body | `OperatingTest` |
+| The warm-up repeats nothing harmful | `QueryReplayTest` |
+| Loops spend `Effort`, on every thread of a task | `CpuSchedulerTest`, `JoinOrderTest`, `SlowPlanningTest` |
+| No core is given up under a lock | `CodedKeysTest`. The suspicion was false |
+| Memory is charged first | `RegexMemoryTest`, `SessionTest`, `NumberedKeysTest` |
+| Tables use `SeededHash`, and coded text is not spelled out for it | `ArrayValuesTest`, `CodedKeysTest` |
+| Each index has a write window, also under an alias | `BulkEndpointTest` |
+| One message is one transaction | `SessionTest` |
+| A follower's backlog of changes is bounded | `LargeProjectionTest` |
+| Cold nodes are admitted as before | `NoCollapseTest`, `RecoveryBacklogTest` |
+
+## Wrong turns
+
+- To agree with OpenSearch, a scalar field was made to take `[5]`. That broke the promise that an array fails its item, and the fault check caught it in every story. It now needs `"coerce": true`.
+- The cherry-pick silently dropped two rows of a test that refuses `routing`.
+- The first merge by path let `{"example.com": null}` drop `"example.com.au"`. A tester found it.
+
+[What the merged code costs](what-the-fixes-cost.md) has the timings.
