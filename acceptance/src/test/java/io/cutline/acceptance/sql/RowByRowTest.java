@@ -25,12 +25,6 @@ class RowByRowTest {
 
     private static final String RISK = "(SELECT count(*) FROM t w WHERE w.id < t.big * t.big)";
 
-    /** Every tenth row overflows when it is squared, and only the last has a zero. */
-    private static final String LARGE = """
-            CREATE TABLE many AS SELECT i AS id, 29999 - i AS n, CASE WHEN i % 10 = 0 THEN 2000000000 ELSE i % 100 END AS big
-                FROM generate_series(0, 29999) i
-            """;
-
     @Test
     void theyGiveTheirRows(Twins twins) throws SQLException {
         twins.load(Fixture.tables(twins.postgres(), GuardedSubqueriesTest.TABLES), Layout.ORDINARY);
@@ -80,27 +74,14 @@ class RowByRowTest {
                 "SELECT x FROM t, LATERAL (SELECT v / t.n FROM u) d (x)");
     }
 
+    /** With a run for each row, both would meet the limit and report the overflow. */
     @Test
-    void manyRowsTakeFewScans(Twins twins) throws SQLException {
-        twins.load(Fixture.tables(twins.postgres(), LARGE), Layout.ORDINARY);
-        try (Connection connection = twins.connect();
-                Statement statement = connection.createStatement()) {
-            // A scan for each row would take minutes, since no index finds a sum.
-            statement.execute("SET statement_timeout = '20s'");
-            String sum = "SELECT sum(CASE WHEN (SELECT t.big < 100) THEN"
-                    + " (SELECT max(t.big * t.big %s) FROM many w WHERE w.id + 1 = t.id + 1) END) FROM many t WHERE "
-                    + TRUE_AT_SECOND_RUN;
-            try (ResultSet rows = statement.executeQuery(sum.formatted("+ w.n * 0"))) {
-                rows.next();
-                assertThat(rows.getLong(1))
-                        .isEqualTo(300L
-                                * IntStream.range(0, 100)
-                                        .map(i -> i % 10 == 0 ? 0 : i * i)
-                                        .sum());
-            }
-            assertThatThrownBy(() -> statement.executeQuery(sum.formatted("/ w.n")))
-                    .hasMessageContaining("division by zero");
-        }
+    void manyRowsTakeFewRuns(Twins twins) {
+        String sum = "SELECT sum((SELECT min(m + i %s (119999 - i)) FROM (VALUES (1), (2)) b (m)))"
+                + " FROM generate_series(0, 119999) i WHERE " + TRUE_AT_SECOND_RUN;
+
+        assertThat(twins.overHttp(Query.of(sum.formatted("+")))).contains("[[14400000000]]");
+        assertThat(twins.overHttp(Query.of(sum.formatted("/")))).contains("division by zero");
     }
 
     @Test
