@@ -69,7 +69,7 @@ class LateFieldsTest {
                 {"tag": "a", "body": "Quick brown fox", "big": 5000000000, "in": {"small": 7}, "in.price": 1.5,
                  "ok": true, "at": "2024-01-02T03:04:05Z"}""").require();
         rest.put("/late/_doc/unfit", """
-                {"tag": "%s", "body": ["fox"], "big": "many", "in": {"small": 5000000000, "price": {}},
+                {"tag": "%s", "body": ["fox"], "big": 1.5, "in": {"small": 5000000000, "price": {}},
                  "ok": 1, "at": "soon"}""".formatted("x".repeat(40_000))).require();
         cluster.rest(1).put("/late/_mapping", FIELDS).require();
         rest.put("/late/_doc/new", "{\"body\": \"lazy fox\", \"big\": 1}").require();

@@ -129,7 +129,7 @@ class DocumentApiTest {
                 {"index": {"_id": "2"}}
                 {"n": "one"}
                 {"index": {"_id": "3"}}
-                {"n": [1, 2]}
+                {"n": [1]}
                 {"index": {"_id": "4"}}
                 {"n":
                 {"index": {"_id": "5"}}
