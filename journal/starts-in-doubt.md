@@ -16,7 +16,7 @@ When a node's address changes, the metadata notes where each of its only replica
 
 With the address ignored, 235 of 5,000 seeds fail, and with the last write ignored, 19. `MovedReplicaTest` has real nodes.
 
-The cost: a node that crashes and moves needs an operator, and so may the last nodes of a whole cluster that stops and moves, since the metadata has no leader to tell. Nothing is dropped then.
+The cost: a node that crashes and moves needs an operator, and so does a whole cluster that stops at once and moves, since the metadata has no leader to tell. A tester saw that with three nodes: every only replica waited. Nothing is dropped then.
 
 ## A sole seed
 
