@@ -33,3 +33,6 @@ bytes for a page that had been evicted would not be noticed. Nor would bad memor
 An index that was created while one node's disk was full stayed red for good. That node's copy won the roll call, failed to store
 its term, and Ratis's election thread ended with a line in the log. The copy remained a candidate with the best claim, and won
 every later roll call without standing. A candidate that has asked for no vote in ten election timeouts now fails, and is opened again.
+
+**The pass could stall.** On four overloaded cores, `RecoveryTest.damagedReplicasAreRebuiltFromPeers` once waited 90 s for a flipped byte to be found, and the log had no finding. By reading, the pass rested for 50 times as long as its last check
+had taken by the clock, so 2 s of waiting for a core or a checkpoint put it off for 100 s. A check now counts for at most ten times its CPU time. The stall was not staged again.

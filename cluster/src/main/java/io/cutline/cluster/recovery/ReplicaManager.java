@@ -11,6 +11,8 @@ import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +37,11 @@ public final class ReplicaManager implements AutoCloseable {
     private static final Duration LEAST_REST = Duration.ofSeconds(5);
     /** Checksums take a fiftieth of one thread's time at most. */
     private static final int REST_PER_WORK = 50;
+
+    /** Reading from a slow disk is work. Any longer wait was for a core or a checkpoint, and must not put off the next replica for minutes. */
+    private static final int MOST_WORK_PER_CPU = 10;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** What the replicas of one node share. */
     record Context(
@@ -194,8 +201,11 @@ public final class ReplicaManager implements AutoCloseable {
         Optional<Map.Entry<UUID, ManagedReplica>> next =
                 Optional.ofNullable(replicas.higherEntry(last)).or(() -> Optional.ofNullable(replicas.firstEntry()));
         long start = scrubber.nanoTime();
+        long cpuStart = THREADS.getCurrentThreadCpuTime();
         next.ifPresent(replica -> replica.getValue().verify());
-        Duration rest = LEAST_REST.plusNanos((scrubber.nanoTime() - start) * REST_PER_WORK);
+        long workNanos = Math.min(
+                scrubber.nanoTime() - start, (THREADS.getCurrentThreadCpuTime() - cpuStart) * MOST_WORK_PER_CPU);
+        Duration rest = LEAST_REST.plusNanos(workNanos * REST_PER_WORK);
         scrubber.schedule(rest, () -> scrubAfter(next.map(Map.Entry::getKey).orElse(last)));
     }
 
