@@ -14,6 +14,8 @@
     <module>core</module>
     <module>simulation</module>
     <module>shard</module>
+    <module>net</module>
+    <module>raft</module>
     <module>cluster</module>
     <module>cut</module>
     <module>plan</module>
@@ -71,6 +73,16 @@
       <dependency>
         <groupId>io.cutline</groupId>
         <artifactId>cutline-shard</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutline</groupId>
+        <artifactId>cutline-net</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutline</groupId>
+        <artifactId>cutline-raft</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

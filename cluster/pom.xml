@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>cutline-cluster</artifactId>
-  <description>Transport, replication, membership, placement and recovery.</description>
+  <description>Membership, metadata, placement and the write path.</description>
 
   <dependencies>
     <dependency>
@@ -17,12 +17,8 @@
       <artifactId>cutline-shard</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
+      <groupId>io.cutline</groupId>
+      <artifactId>cutline-raft</artifactId>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>

@@ -11,7 +11,7 @@ voters. Both sides had a majority and acknowledged writes to one shard, and one 
 replica that showed another nonce and called itself trusted. Votes and term checks named no nonce at all.
 
 **The fix.** A group now remembers under which nonce each voter was last admitted: its
-[`Incumbents`](../cluster/src/main/java/io/cutline/cluster/raft/Incumbents.java). A leader seats a nonce before it appends the marker that
+[`Incumbents`](../raft/src/main/java/io/cutline/raft/recovery/Incumbents.java). A leader seats a nonce before it appends the marker that
 admits it, and sends the incumbents with every append. Votes and term checks name the incumbent, and nobody else answers them. A replica
 that learns from a current leader that another has its seat becomes recovering, and is admitted like any that has just started. A recovery election
 does not count on such a replica either.

@@ -16,5 +16,9 @@
       <groupId>io.cutline</groupId>
       <artifactId>cutline-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+    </dependency>
   </dependencies>
 </project>

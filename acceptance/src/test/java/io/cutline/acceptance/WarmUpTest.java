@@ -2,8 +2,8 @@ package io.cutline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.raft.CheckedFile;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.raft.CheckedFile;
 import io.cutline.sql.session.RecentQueries.Samples;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.cutline.cluster;
 
-import io.cutline.cluster.net.PeerTls;
-import io.cutline.cluster.state.NodeTraits;
+import io.cutline.net.state.NodeTraits;
+import io.cutline.net.transport.PeerTls;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;

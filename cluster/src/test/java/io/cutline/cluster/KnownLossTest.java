@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.data.LedgerChecks;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.Health;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.MetadataBlob;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Health;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.MetadataBlob;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;

@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.Health;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.rpc.BootClock;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Health;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
 import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.nio.file.Files;

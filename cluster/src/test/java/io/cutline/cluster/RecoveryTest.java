@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.Health;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Health;
+import io.cutline.net.state.IndexInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.Health;
-import io.cutline.cluster.state.IndexSettings;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Health;
+import io.cutline.net.state.IndexSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

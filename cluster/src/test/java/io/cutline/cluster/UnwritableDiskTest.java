@@ -3,7 +3,7 @@ package io.cutline.cluster;
 import static io.cutline.cluster.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.state.GroupInfo;
+import io.cutline.net.state.GroupInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.data.Documents;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Write;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.cutline.cluster.state.Catalog;
+import io.cutline.net.state.Catalog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.relay.Tree;
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.net.relay.Tree;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

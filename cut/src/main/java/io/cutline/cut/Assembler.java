@@ -1,11 +1,11 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.MetadataBlob;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

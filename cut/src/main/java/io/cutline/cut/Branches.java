@@ -1,12 +1,12 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.health.Peer;
-import io.cutline.cluster.health.PeerHealth;
-import io.cutline.cluster.relay.StreamingCall;
-import io.cutline.cluster.relay.Tree;
-import io.cutline.cluster.state.Catalog;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.net.health.Peer;
+import io.cutline.net.health.PeerHealth;
+import io.cutline.net.relay.StreamingCall;
+import io.cutline.net.relay.Tree;
+import io.cutline.net.state.Catalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,9 +1,9 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.state.CutIds;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
+import io.cutline.net.state.CutIds;
+import io.cutline.net.state.IndexInfo;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;

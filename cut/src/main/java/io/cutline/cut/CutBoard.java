@@ -1,12 +1,12 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.CutIds;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.CutIds;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

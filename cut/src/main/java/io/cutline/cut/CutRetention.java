@@ -1,12 +1,12 @@
 package io.cutline.cut;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.cluster.relay.Grid;
-import io.cutline.cluster.relay.Tree;
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.net.relay.Grid;
+import io.cutline.net.relay.Tree;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

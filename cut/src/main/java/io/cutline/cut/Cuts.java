@@ -1,7 +1,7 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.OtherClocks;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

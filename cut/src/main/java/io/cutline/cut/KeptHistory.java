@@ -1,8 +1,8 @@
 package io.cutline.cut;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.IndexInfo;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.ArrayDeque;

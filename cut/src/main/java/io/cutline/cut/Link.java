@@ -1,6 +1,6 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.health.Peer;
+import io.cutline.net.health.Peer;
 import java.time.Duration;
 
 /** What a node knows of one child in the tree: its clock, and how promptly it gives readings of that. */

@@ -2,8 +2,8 @@ package io.cutline.cut;
 
 import io.cutline.cluster.data.Lineage;
 import io.cutline.cluster.data.Timeline;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.cutline.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.relay.Tree;
+import io.cutline.net.relay.Tree;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,9 +3,9 @@ package io.cutline.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.cluster.relay.Tree;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.NodeInfo;
+import io.cutline.net.relay.Tree;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NodeInfo;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.Map;

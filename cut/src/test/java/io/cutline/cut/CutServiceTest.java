@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.History;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.data.Mapping;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.History;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.List;

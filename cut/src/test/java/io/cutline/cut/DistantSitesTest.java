@@ -3,7 +3,7 @@ package io.cutline.cut;
 import static io.cutline.cut.SlowNodeTest.oldestCut;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.relay.Tree;
+import io.cutline.net.relay.Tree;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

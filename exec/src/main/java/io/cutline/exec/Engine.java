@@ -1,6 +1,5 @@
 package io.cutline.exec;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.access.Limit;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.Memory;
@@ -9,6 +8,7 @@ import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.cut.Cut;
 import io.cutline.exec.admission.Admission;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.logical.Plan;
 import java.util.List;
 import java.util.Map;

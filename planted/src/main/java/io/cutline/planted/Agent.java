@@ -13,6 +13,7 @@ import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,8 +51,9 @@ public final class Agent {
 
     private static void redirectInNest(Class<?> caller, Method standIn, Map<Class<?>, byte[]> changed)
             throws IOException {
-        if (!standIn.getDeclaringClass().getPackageName().equals(caller.getPackageName())) {
-            throw new IllegalStateException(standIn + " must move to the package of " + caller);
+        if (!Modifier.isPublic(standIn.getModifiers())
+                && !standIn.getDeclaringClass().getPackageName().equals(caller.getPackageName())) {
+            throw new IllegalStateException(standIn + " must be public, or move to the package of " + caller);
         }
         boolean found = false;
         for (Class<?> member : caller.getNestMembers()) {

@@ -1,7 +1,7 @@
 package io.cutline.server;
 
-import io.cutline.cluster.net.NettyTransport;
-import io.cutline.cluster.raft.CheckedFile;
+import io.cutline.net.transport.NettyTransport;
+import io.cutline.raft.CheckedFile;
 import picocli.CommandLine;
 
 /** Which build this is, for {@code --version} and {@code GET /}. */

@@ -2,7 +2,6 @@ package io.cutline.server;
 
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.NodeConfig;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.memory.MemoryUse;
@@ -12,6 +11,7 @@ import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.CutService;
 import io.cutline.exec.coordinator.EngineSettings;
 import io.cutline.exec.coordinator.QueryEngine;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.server.http.Authenticator;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Reply;

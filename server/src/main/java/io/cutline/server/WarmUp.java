@@ -1,9 +1,9 @@
 package io.cutline.server;
 
 import io.cutline.cluster.ClusterNode;
-import io.cutline.cluster.raft.CheckedFile;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.raft.CheckedFile;
 import io.cutline.sql.session.QueryReplay;
 import io.cutline.sql.session.RecentQueries;
 import io.cutline.sql.session.RecentQueries.Samples;

@@ -1,7 +1,7 @@
 package io.cutline.sql;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cut.Cut;
+import io.cutline.net.state.IndexInfo;
 import java.util.List;
 
 /**

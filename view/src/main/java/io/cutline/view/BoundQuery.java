@@ -1,6 +1,5 @@
 package io.cutline.view;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
@@ -10,6 +9,7 @@ import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireOut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.task.Fragment;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.PlanSize;
 import io.cutline.plan.physical.Binding;

@@ -1,8 +1,8 @@
 package io.cutline.view;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
+import io.cutline.net.state.IndexInfo;
 import java.util.Arrays;
 
 /** One index's part of a cut. */

@@ -1,6 +1,5 @@
 package io.cutline.view;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
@@ -11,6 +10,7 @@ import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.task.Fragment;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.logical.Plan;
 import io.cutline.view.operator.MaterializedView;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.cutline.view;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.Task;
@@ -10,6 +9,7 @@ import io.cutline.cut.Cut;
 import io.cutline.exec.Execution;
 import io.cutline.exec.coordinator.QueryEngine;
 import io.cutline.exec.task.Fragment;
+import io.cutline.net.state.IndexInfo;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;

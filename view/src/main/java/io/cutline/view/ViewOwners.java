@@ -1,11 +1,11 @@
 package io.cutline.view;
 
-import io.cutline.cluster.health.Peer;
-import io.cutline.cluster.health.PeerHealth;
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.expr.value.Values;
+import io.cutline.net.health.Peer;
+import io.cutline.net.health.PeerHealth;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NodeInfo;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Optional;

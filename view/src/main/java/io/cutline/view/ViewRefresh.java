@@ -1,6 +1,5 @@
 package io.cutline.view;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
@@ -13,6 +12,7 @@ import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.task.Fragment;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ScanSpec;
 import io.cutline.view.operator.Changes;

@@ -3,10 +3,10 @@ package io.cutline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutline.cluster.net.NettyTransport;
-import io.cutline.cluster.net.PeerTls;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.net.transport.NettyTransport;
+import io.cutline.net.transport.PeerTls;
 import io.cutline.server.security.Authority;
 import io.cutline.server.security.Credentials;
 import io.cutline.server.security.FirstUser;

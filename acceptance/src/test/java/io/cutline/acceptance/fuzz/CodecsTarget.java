@@ -28,7 +28,7 @@ final class CodecsTarget implements Target {
                     collect(type.load());
                 }
             }
-            codecs.add(Codec.of(Class.forName("io.cutline.cluster.net.Frame")));
+            codecs.add(Codec.of(Class.forName("io.cutline.net.transport.Frame")));
         } catch (IOException | ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }

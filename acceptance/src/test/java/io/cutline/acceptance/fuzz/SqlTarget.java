@@ -1,9 +1,5 @@
 package io.cutline.acceptance.fuzz;
 
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
@@ -14,6 +10,10 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Admission;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.parse.Query;

@@ -3,9 +3,9 @@ package io.cutline.acceptance.fuzz;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.NodeConfig;
-import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.net.state.NodeTraits;
 import io.cutline.server.Node;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package io.cutline.cluster.admin;
 
 import io.cutline.cluster.placement.InitialPlacement;
-import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.recovery.ReplicaReport;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.Health;
-import io.cutline.cluster.state.IndexInfo;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Health;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.raft.RaftReplica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

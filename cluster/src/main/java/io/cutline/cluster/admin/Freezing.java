@@ -2,12 +2,12 @@ package io.cutline.cluster.admin;
 
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.Fences;
-import io.cutline.cluster.state.GroupChange;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.LastServed;
 import io.cutline.core.ErrorCode;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.Fences;
+import io.cutline.net.state.GroupChange;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.LastServed;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

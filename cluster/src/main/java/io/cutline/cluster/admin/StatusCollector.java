@@ -1,11 +1,11 @@
 package io.cutline.cluster.admin;
 
 import io.cutline.cluster.recovery.ReplicaCalls;
-import io.cutline.cluster.relay.StreamingCall;
-import io.cutline.cluster.relay.Tree;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.net.relay.StreamingCall;
+import io.cutline.net.relay.Tree;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.cutline.cluster.admin;
 
 import io.cutline.cluster.meta.Era;
-import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaReport;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.LastServed;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.LastServed;
+import io.cutline.raft.RaftReplica;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

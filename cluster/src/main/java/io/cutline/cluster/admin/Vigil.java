@@ -1,7 +1,7 @@
 package io.cutline.cluster.admin;
 
-import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.ErrorCode;
+import io.cutline.raft.RaftReplica;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;

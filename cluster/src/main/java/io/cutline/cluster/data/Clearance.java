@@ -1,9 +1,9 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.rpc.BootClock;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.raft.RaftReplica;
 import java.util.Optional;
 import java.util.OptionalLong;
 

@@ -1,11 +1,11 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.raft.CheckedFile;
-import io.cutline.cluster.raft.CorruptReplicaException;
-import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Added;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.raft.CheckedFile;
+import io.cutline.raft.CorruptReplicaException;
+import io.cutline.raft.recovery.Machine;
 import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.nio.file.Files;

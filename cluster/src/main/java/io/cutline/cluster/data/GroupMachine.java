@@ -1,12 +1,12 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.raft.CorruptReplicaException;
-import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.Turns;
 import io.cutline.core.wire.Codec;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.raft.CorruptReplicaException;
+import io.cutline.raft.recovery.Machine;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;

@@ -1,11 +1,11 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.raft.Replica;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.raft.RaftReplica;
+import io.cutline.raft.Replica;
 import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.disk.ReplicaFolder;
-import io.cutline.cluster.raft.ClosedLog;
-import io.cutline.cluster.raft.Machine;
+import io.cutline.raft.ClosedLog;
+import io.cutline.raft.recovery.Machine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;

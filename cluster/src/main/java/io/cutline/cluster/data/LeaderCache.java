@@ -1,10 +1,10 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.health.Peer;
-import io.cutline.cluster.health.PeerHealth;
-import io.cutline.cluster.relay.Relays;
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.net.health.Peer;
+import io.cutline.net.health.PeerHealth;
+import io.cutline.net.relay.Relays;
+import io.cutline.net.state.GroupInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

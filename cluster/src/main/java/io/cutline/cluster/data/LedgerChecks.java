@@ -1,11 +1,11 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.raft.Machine;
+import io.cutline.raft.recovery.Machine;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.data.GroupCalls.Result.Written;
-import io.cutline.cluster.raft.Machine;
 import io.cutline.core.memory.Shares;
 import io.cutline.core.wire.Codec;
+import io.cutline.raft.recovery.Machine;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.UUID;

@@ -1,13 +1,13 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.disk.ReplicaFolder;
-import io.cutline.cluster.raft.ClosedLog;
-import io.cutline.cluster.raft.CorruptReplicaException;
-import io.cutline.cluster.raft.Machine.Position;
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.wire.Codec;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.raft.ClosedLog;
+import io.cutline.raft.CorruptReplicaException;
+import io.cutline.raft.RaftReplica;
+import io.cutline.raft.recovery.Machine.Position;
 import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.nio.file.Files;

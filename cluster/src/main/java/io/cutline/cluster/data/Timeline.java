@@ -1,10 +1,10 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.raft.LeaderLog;
-import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Added;
+import io.cutline.raft.LeaderLog;
+import io.cutline.raft.RaftReplica;
+import io.cutline.raft.recovery.Machine;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

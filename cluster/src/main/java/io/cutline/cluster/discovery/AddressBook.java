@@ -1,7 +1,7 @@
 package io.cutline.cluster.discovery;
 
-import io.cutline.cluster.net.NettyTransport;
-import io.cutline.cluster.state.NodeInfo;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.net.transport.NettyTransport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

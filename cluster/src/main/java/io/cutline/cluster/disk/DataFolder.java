@@ -1,7 +1,7 @@
 package io.cutline.cluster.disk;
 
-import io.cutline.cluster.raft.CheckedFile;
-import io.cutline.cluster.raft.CorruptReplicaException;
+import io.cutline.raft.CheckedFile;
+import io.cutline.raft.CorruptReplicaException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

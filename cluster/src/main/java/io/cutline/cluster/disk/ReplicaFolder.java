@@ -1,6 +1,6 @@
 package io.cutline.cluster.disk;
 
-import io.cutline.cluster.state.GroupInfo;
+import io.cutline.net.state.GroupInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

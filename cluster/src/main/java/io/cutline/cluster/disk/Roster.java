@@ -1,8 +1,8 @@
 package io.cutline.cluster.disk;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.wire.Added;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

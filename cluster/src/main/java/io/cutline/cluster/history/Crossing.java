@@ -1,8 +1,8 @@
 package io.cutline.cluster.history;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.History;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.History;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;

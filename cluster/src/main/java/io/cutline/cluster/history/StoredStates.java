@@ -1,11 +1,11 @@
 package io.cutline.cluster.history;
 
 import io.cutline.cluster.discovery.Discovery;
-import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.recovery.ReplicaCalls;
-import io.cutline.cluster.state.Ancestry;
-import io.cutline.cluster.state.ClusterState;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.net.state.Ancestry;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.transport.NettyTransport;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;

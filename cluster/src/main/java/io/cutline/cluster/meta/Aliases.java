@@ -1,10 +1,10 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.AliasChange;
-import io.cutline.cluster.state.AliasWrites;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
+import io.cutline.net.state.AliasChange;
+import io.cutline.net.state.AliasWrites;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.state.ClusterState;
+import io.cutline.net.state.ClusterState;
+import io.cutline.raft.RaftReplica;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.raft.RaftReplica;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.random.RandomGenerator;

@@ -1,10 +1,10 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.Deletion;
-import io.cutline.cluster.state.Fences;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.Holder;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.Deletion;
+import io.cutline.net.state.Fences;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Holder;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

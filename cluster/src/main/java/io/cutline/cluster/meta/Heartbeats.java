@@ -1,7 +1,7 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.NodeInfo;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

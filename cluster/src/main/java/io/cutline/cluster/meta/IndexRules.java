@@ -1,13 +1,13 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.NodeTraits;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;

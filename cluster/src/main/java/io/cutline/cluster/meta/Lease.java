@@ -1,8 +1,8 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

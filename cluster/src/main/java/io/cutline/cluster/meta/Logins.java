@@ -1,14 +1,14 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.Role;
-import io.cutline.cluster.state.User;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Role;
+import io.cutline.net.state.User;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,6 +1,6 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.ClusterState;
+import io.cutline.net.state.ClusterState;
 import java.time.Duration;
 
 /**

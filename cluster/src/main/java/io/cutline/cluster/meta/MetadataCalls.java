@@ -1,10 +1,10 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.History;
-import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
+import io.cutline.net.state.History;
+import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

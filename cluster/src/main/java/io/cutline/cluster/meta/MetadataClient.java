@@ -1,16 +1,16 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.Deletion;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Codec;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.Deletion;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;

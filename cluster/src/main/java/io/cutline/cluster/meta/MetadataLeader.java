@@ -2,14 +2,14 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.placement.PlacementPlanner;
 import io.cutline.cluster.placement.StalledIndices;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupChange;
-import io.cutline.cluster.state.Holder;
-import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupChange;
+import io.cutline.net.state.Holder;
+import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

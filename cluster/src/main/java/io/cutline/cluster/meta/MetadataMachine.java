@@ -1,13 +1,13 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.raft.CheckedFile;
-import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.state.ClusterState;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Tag;
+import io.cutline.net.state.ClusterState;
+import io.cutline.raft.CheckedFile;
+import io.cutline.raft.recovery.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.raft.Replica;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.raft.RaftReplica;
+import io.cutline.raft.Replica;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

@@ -1,15 +1,15 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.disk.ReplicaFolder;
-import io.cutline.cluster.raft.RaftHost;
-import io.cutline.cluster.raft.Replica;
-import io.cutline.cluster.state.Doubt;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.net.state.Doubt;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.MetadataBlob;
+import io.cutline.raft.RaftHost;
+import io.cutline.raft.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.ClusterState;
 import io.cutline.core.wire.Codec;
+import io.cutline.net.state.ClusterState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.History;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.History;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

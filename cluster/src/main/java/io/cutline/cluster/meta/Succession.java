@@ -1,8 +1,8 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.History.Weight;
-import io.cutline.cluster.state.LastServed;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.History.Weight;
+import io.cutline.net.state.LastServed;
 
 /** Makes the next state from a command, with the version and the records that every change brings. */
 public final class Succession {

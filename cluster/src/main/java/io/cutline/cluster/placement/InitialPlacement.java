@@ -1,11 +1,11 @@
 package io.cutline.cluster.placement;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexSettings;
-import io.cutline.cluster.state.Learners;
-import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.Learners;
+import io.cutline.net.state.NodeInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.cutline.cluster.placement;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupChange;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.Learners;
-import io.cutline.cluster.state.NodeInfo;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupChange;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.Learners;
+import io.cutline.net.state.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -217,7 +217,7 @@ public final class PlacementPlanner {
 
     /**
      * Takes one voter away, once the learners have gone. So a move to one voter starts from two, needs both, and is never given
-     * up, which a {@link io.cutline.cluster.state.Deletion} relies on.
+     * up, which a {@link io.cutline.net.state.Deletion} relies on.
      */
     private void shrink(GroupInfo group, Takers choice) {
         List<String> voters = group.target();

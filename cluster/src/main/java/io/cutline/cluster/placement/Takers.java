@@ -1,7 +1,7 @@
 package io.cutline.cluster.placement;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

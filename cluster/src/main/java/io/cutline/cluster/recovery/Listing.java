@@ -1,10 +1,10 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.disk.ReplicaFolder;
-import io.cutline.cluster.raft.CheckedFile;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.wire.Added;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.raft.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package io.cutline.cluster.recovery;
 
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.raft.Replica;
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.rpc.BootClock;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.raft.RaftReplica;
+import io.cutline.raft.Replica;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;

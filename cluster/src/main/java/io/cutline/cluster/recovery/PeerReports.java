@@ -1,6 +1,6 @@
 package io.cutline.cluster.recovery;
 
-import io.cutline.cluster.state.GroupInfo;
+import io.cutline.net.state.GroupInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

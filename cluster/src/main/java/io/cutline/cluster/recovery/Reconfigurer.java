@@ -1,12 +1,12 @@
 package io.cutline.cluster.recovery;
 
-import io.cutline.cluster.health.Peer;
 import io.cutline.cluster.meta.Command;
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupChange;
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.CutlineException;
+import io.cutline.net.health.Peer;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupChange;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.raft.RaftReplica;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

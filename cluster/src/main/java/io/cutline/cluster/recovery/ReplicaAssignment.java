@@ -1,8 +1,8 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.data.Salvage;
-import io.cutline.cluster.raft.Replica;
-import io.cutline.cluster.state.GroupInfo;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.raft.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -1,11 +1,11 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.meta.LossPlan;
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.state.Doubt;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
+import io.cutline.net.state.Doubt;
+import io.cutline.raft.RaftReplica;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.cutline.cluster.recovery;
 
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.net.state.GroupInfo;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,14 +1,14 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.disk.DataFolder;
-import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.meta.MetadataClient;
-import io.cutline.cluster.state.Doubt;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.net.health.PeerHealth;
+import io.cutline.net.state.Doubt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;

@@ -1,8 +1,8 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.data.Remains;
-import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.wire.Added;
+import io.cutline.raft.RaftReplica;
 import java.util.Optional;
 
 /**

@@ -3,8 +3,8 @@ package io.cutline.cluster.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
-import io.cutline.cluster.relay.Tree;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.net.relay.Tree;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;

@@ -2,12 +2,12 @@ package io.cutline.cluster.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaReport;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.NodeInfo;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.raft.RaftReplica;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

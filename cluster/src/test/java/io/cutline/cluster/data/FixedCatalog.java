@@ -1,7 +1,7 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
 import java.util.concurrent.CompletableFuture;
 
 /** A catalog that never changes. */

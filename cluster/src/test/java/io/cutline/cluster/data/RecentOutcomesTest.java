@@ -3,9 +3,9 @@ package io.cutline.cluster.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.data.RecentOutcomes.Recall;
-import io.cutline.cluster.raft.Machine;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Shares;
+import io.cutline.raft.recovery.Machine;
 import io.cutline.shard.WriteResult;
 import java.util.List;
 import java.util.UUID;

@@ -5,11 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.Roster;
-import io.cutline.cluster.net.NettyTransport;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.net.transport.NettyTransport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -2,11 +2,11 @@ package io.cutline.cluster.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.data.Mapping;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

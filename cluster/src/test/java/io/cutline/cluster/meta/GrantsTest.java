@@ -3,10 +3,10 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.NodeConfig;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.Deletion;
-import io.cutline.cluster.state.Holder;
-import io.cutline.cluster.state.NodeInfo;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.Deletion;
+import io.cutline.net.state.Holder;
+import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

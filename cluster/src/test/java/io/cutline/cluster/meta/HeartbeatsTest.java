@@ -2,8 +2,8 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.NodeInfo;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.NodeInfo;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

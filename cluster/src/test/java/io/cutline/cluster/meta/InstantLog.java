@@ -1,10 +1,10 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.raft.RaftHost;
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.raft.Roll;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.raft.RaftHost;
+import io.cutline.raft.RaftReplica;
+import io.cutline.raft.recovery.Machine;
+import io.cutline.raft.recovery.Roll;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -2,19 +2,19 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.state.AccessChange;
-import io.cutline.cluster.state.AliasChange;
-import io.cutline.cluster.state.AliasWrites;
-import io.cutline.cluster.state.Author;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
-import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.net.state.AccessChange;
+import io.cutline.net.state.AliasChange;
+import io.cutline.net.state.AliasWrites;
+import io.cutline.net.state.Author;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.User;
+import io.cutline.raft.recovery.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.raft.RaftHost;
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.raft.Roll;
+import io.cutline.raft.RaftHost;
+import io.cutline.raft.RaftReplica;
+import io.cutline.raft.recovery.Machine;
+import io.cutline.raft.recovery.Roll;
 import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.SimNode;
 import java.nio.file.Path;

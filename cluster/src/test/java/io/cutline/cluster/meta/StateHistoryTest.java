@@ -2,15 +2,15 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupChange;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
-import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupChange;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.NodeInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

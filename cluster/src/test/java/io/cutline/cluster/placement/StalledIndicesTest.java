@@ -2,14 +2,14 @@ package io.cutline.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupChange;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
-import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.data.Mapping;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupChange;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.NodeTraits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

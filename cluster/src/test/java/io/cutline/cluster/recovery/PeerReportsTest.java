@@ -2,9 +2,9 @@ package io.cutline.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.raft.CommitMark;
-import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.state.GroupInfo;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.raft.CommitMark;
+import io.cutline.raft.RaftReplica;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

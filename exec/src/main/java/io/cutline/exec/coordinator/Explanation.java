@@ -1,10 +1,10 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
 import io.cutline.exec.Engine;
 import io.cutline.exec.task.Traffic;
+import io.cutline.net.state.IndexSettings;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.DynamicFilterCosts;
 import io.cutline.plan.physical.KeyFilter;

@@ -1,7 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -14,6 +12,8 @@ import io.cutline.exec.operator.Context;
 import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Traffic;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;

@@ -1,8 +1,6 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.cluster.health.PeerHealth;
-import io.cutline.cluster.state.Catalog;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.data.Batch;
@@ -22,6 +20,8 @@ import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.exec.keys.Translator;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
+import io.cutline.net.health.PeerHealth;
+import io.cutline.net.state.Catalog;
 import io.cutline.plan.physical.Binding;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.PhysicalPlanner;

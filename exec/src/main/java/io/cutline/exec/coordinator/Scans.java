@@ -1,6 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Batch;
@@ -32,6 +31,7 @@ import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Sample;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.Traffic;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.PlanSize;
 import io.cutline.plan.physical.Binding;

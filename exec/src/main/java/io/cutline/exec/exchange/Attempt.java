@@ -1,7 +1,7 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.health.Peer;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.net.health.Peer;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.health.Peer;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Memory;
@@ -8,6 +7,7 @@ import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.Traffic;
+import io.cutline.net.health.Peer;
 import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
 import java.util.ArrayDeque;

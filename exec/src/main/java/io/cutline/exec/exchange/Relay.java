@@ -1,6 +1,5 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Memory;
@@ -12,6 +11,7 @@ import io.cutline.exec.task.KeyLists;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.physical.Step;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.health.Peer;
-import io.cutline.cluster.health.PeerHealth;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.exchange.RemoteWork.Answer;
+import io.cutline.net.health.Peer;
+import io.cutline.net.health.PeerHealth;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.health.Peer;
+import io.cutline.net.health.Peer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,7 +1,5 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.health.Peer;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
@@ -17,6 +15,8 @@ import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.Traffic;
 import io.cutline.exec.task.WorkerCalls;
+import io.cutline.net.health.Peer;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.health.Peer;
 import io.cutline.core.cpu.Priority;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.WorkerCalls;
+import io.cutline.net.health.Peer;
 import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.health.PeerHealth;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.net.health.PeerHealth;
 import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
 import java.util.ArrayList;

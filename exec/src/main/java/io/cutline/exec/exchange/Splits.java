@@ -2,11 +2,11 @@ package io.cutline.exec.exchange;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.cutline.cluster.relay.Tree;
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.NodeInfo;
+import io.cutline.net.relay.Tree;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NodeInfo;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,6 +1,5 @@
 package io.cutline.exec.task;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
@@ -10,6 +9,7 @@ import io.cutline.core.wire.Tags;
 import io.cutline.exec.operator.ConciseTable;
 import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;

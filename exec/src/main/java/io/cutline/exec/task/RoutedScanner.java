@@ -1,12 +1,12 @@
 package io.cutline.exec.task;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;

@@ -2,11 +2,11 @@ package io.cutline.exec.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
 import io.cutline.exec.Execution;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.logical.Plan;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,9 +3,9 @@ package io.cutline.exec.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.net.state.GroupInfo;
 import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimNode;
 import java.time.Duration;

@@ -4,8 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.net.state.GroupInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -3,11 +3,11 @@ package io.cutline.exec.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.placement.InitialPlacement;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexSettings;
-import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.NodeInfo;
 import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimNode;
 import java.time.Duration;

@@ -2,9 +2,9 @@ package io.cutline.exec.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.health.PeerHealth;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.net.health.PeerHealth;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;

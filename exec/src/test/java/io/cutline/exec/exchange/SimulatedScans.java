@@ -2,12 +2,6 @@ package io.cutline.exec.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.health.PeerHealth;
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.QueueDelay;
@@ -29,6 +23,12 @@ import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.Traffic;
 import io.cutline.exec.task.WorkerCalls;
+import io.cutline.net.health.PeerHealth;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.simulation.SimNode;

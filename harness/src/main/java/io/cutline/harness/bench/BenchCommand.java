@@ -236,9 +236,7 @@ public final class BenchCommand implements Callable<Integer> {
         double seconds = (System.nanoTime() - start) / 1e9;
         records.noteLoad(data);
         System.out.printf("Loaded %,d documents in %.1f s%n", profile.documents(), seconds);
-        System.out.printf(
-                "The groups after %.1f s: %s%n",
-                (System.nanoTime() - start) / 1e9, loader.currentGroups());
+        System.out.printf("The groups after %.1f s: %s%n", (System.nanoTime() - start) / 1e9, loader.currentGroups());
         return seconds;
     }
 

@@ -1,7 +1,7 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.IndexInfo;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.planted.StandIn;
 
 /** A group serves documents though it has lost writes. Without this, it would refuse them, and hide what a bug has done. */

@@ -1,7 +1,7 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.health.Peer;
 import io.cutline.core.rpc.NoReply;
+import io.cutline.net.health.Peer;
 import io.cutline.planted.StandIn;
 
 /** A scan goes to a replica whatever is known of its health, and fails with the first that does not answer. */

@@ -1,11 +1,11 @@
 package io.cutline.server.cli;
 
 import io.cutline.cluster.NodeConfig;
-import io.cutline.cluster.raft.GroupRoom;
-import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.settings.NodeSettings;
+import io.cutline.net.state.NodeTraits;
+import io.cutline.raft.GroupRoom;
 import io.cutline.server.Node;
 import io.cutline.server.security.Credentials;
 import java.io.IOException;

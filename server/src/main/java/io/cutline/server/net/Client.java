@@ -1,8 +1,8 @@
 package io.cutline.server.net;
 
-import io.cutline.cluster.net.ChannelWriter;
-import io.cutline.cluster.net.Strangers;
 import io.cutline.core.ErrorCode;
+import io.cutline.net.transport.ChannelWriter;
+import io.cutline.net.transport.Strangers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,7 +1,7 @@
 package io.cutline.server.net;
 
-import io.cutline.cluster.net.OpenFiles;
-import io.cutline.cluster.net.Strangers;
+import io.cutline.net.transport.OpenFiles;
+import io.cutline.net.transport.Strangers;
 import io.netty.channel.Channel;
 import java.util.concurrent.Semaphore;
 

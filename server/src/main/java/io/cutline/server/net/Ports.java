@@ -1,6 +1,6 @@
 package io.cutline.server.net;
 
-import io.cutline.cluster.net.Strangers;
+import io.cutline.net.transport.Strangers;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -2,11 +2,11 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutline.cluster.data.Documents;
-import io.cutline.cluster.state.Admin;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
+import io.cutline.net.state.Admin;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;

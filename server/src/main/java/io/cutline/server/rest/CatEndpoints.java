@@ -1,14 +1,14 @@
 package io.cutline.server.rest;
 
-import io.cutline.cluster.state.Admin;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.Health;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.settings.NodeSettings;
+import io.cutline.net.state.Admin;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.Health;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NodeInfo;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;

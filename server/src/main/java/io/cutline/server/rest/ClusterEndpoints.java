@@ -1,14 +1,14 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.cluster.net.NettyTransport;
-import io.cutline.cluster.raft.CheckedFile;
-import io.cutline.cluster.state.Admin;
-import io.cutline.cluster.state.Health;
-import io.cutline.cluster.state.Health.ReplicaState;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.net.state.Admin;
+import io.cutline.net.state.Health;
+import io.cutline.net.state.Health.ReplicaState;
+import io.cutline.net.transport.NettyTransport;
+import io.cutline.raft.CheckedFile;
 import io.cutline.server.Build;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;

@@ -1,9 +1,9 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.CutService;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.server.http.Request;
 import java.io.IOException;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.ErrorCode;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
 import io.cutline.server.http.Json;
 import java.time.Duration;
 import java.util.OptionalInt;

@@ -1,10 +1,10 @@
 package io.cutline.server.rest;
 
 import io.cutline.cluster.data.Documents;
-import io.cutline.cluster.state.Admin;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
+import io.cutline.net.state.Admin;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.server.http.Request;
 import io.cutline.shard.Write;
 import io.cutline.shard.document.NewFields;

@@ -2,8 +2,8 @@ package io.cutline.server.security;
 
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.cutline.cluster.meta.Logins;
-import io.cutline.cluster.net.PeerTls;
-import io.cutline.cluster.state.Catalog;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.transport.PeerTls;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package io.cutline.server.security;
 
-import io.cutline.cluster.state.AccessChange;
-import io.cutline.cluster.state.Admin;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
+import io.cutline.net.state.AccessChange;
+import io.cutline.net.state.Admin;
 import io.cutline.sql.Accounts;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package io.cutline.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.cutline.cluster.net.Strangers;
+import io.cutline.net.transport.Strangers;
 import io.cutline.server.http.Authenticator;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Router;

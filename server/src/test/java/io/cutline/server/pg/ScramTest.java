@@ -3,8 +3,8 @@ package io.cutline.server.pg;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.meta.Logins;
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
 import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;

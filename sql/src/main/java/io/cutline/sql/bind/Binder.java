@@ -1,7 +1,5 @@
 package io.cutline.sql.bind;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
@@ -11,6 +9,8 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Workspace;

@@ -1,8 +1,8 @@
 package io.cutline.sql.bind;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.SubqueryRisk;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.cutline.sql.bind;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
@@ -9,6 +8,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.typing.Typing;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Unnester;

@@ -1,11 +1,11 @@
 package io.cutline.sql.parse;
 
-import io.cutline.cluster.state.AccessChange;
-import io.cutline.cluster.state.AccessChange.Expect;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.net.state.AccessChange;
+import io.cutline.net.state.AccessChange.Expect;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;

@@ -1,6 +1,6 @@
 package io.cutline.sql.parse;
 
-import io.cutline.cluster.state.AccessChange;
+import io.cutline.net.state.AccessChange;
 import io.cutline.sql.CopyFormat;
 import java.util.List;
 import java.util.function.Function;

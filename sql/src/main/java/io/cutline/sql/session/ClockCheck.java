@@ -1,8 +1,8 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.CutlineException;
 import io.cutline.cut.Cuts;
+import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
 import java.util.function.Consumer;
 

@@ -1,12 +1,12 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Rights;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.NodeInfo;
 import io.cutline.plan.algebra.Lists;
 import java.time.Duration;
 import java.util.ArrayList;

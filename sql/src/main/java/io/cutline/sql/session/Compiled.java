@@ -1,13 +1,13 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.SubqueryRisk;
 import io.cutline.plan.logical.Plan;

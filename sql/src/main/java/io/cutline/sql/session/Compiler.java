@@ -1,7 +1,5 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
@@ -11,6 +9,8 @@ import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.PooledCache;
 import io.cutline.core.memory.Reservation;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Token;
 import java.util.Collection;

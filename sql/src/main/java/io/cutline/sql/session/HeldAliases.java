@@ -1,9 +1,9 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cut.Cut;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,11 +1,11 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
+import io.cutline.net.state.IndexInfo;
 import java.time.Duration;
 
 /** The cut of a REPEATABLE READ transaction. Its lease ends when the transaction and its statements have all let go. */

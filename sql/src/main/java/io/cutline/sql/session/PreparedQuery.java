@@ -1,11 +1,11 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.SubqueryRisk;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.ResultTypeChanged;

@@ -1,7 +1,5 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
@@ -13,6 +11,8 @@ import io.cutline.core.memory.Memory;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.SubqueryRisk;
 import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;

@@ -1,13 +1,13 @@
 package io.cutline.sql.session;
 
 import com.google.common.collect.Maps;
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.OtherClocks;
 import io.cutline.sql.parse.Token;
 import java.util.List;
 import java.util.Set;

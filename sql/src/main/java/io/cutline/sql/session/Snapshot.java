@@ -1,8 +1,8 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.sql.CutReport;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.Catalog;
 import io.cutline.core.access.Caller;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
@@ -8,6 +7,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
+import io.cutline.net.state.Catalog;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;

@@ -1,10 +1,10 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.sql.Session;
 import io.cutline.sql.parse.Statement;
 import java.time.Instant;

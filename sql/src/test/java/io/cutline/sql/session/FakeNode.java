@@ -1,11 +1,5 @@
 package io.cutline.sql.session;
 
-import io.cutline.cluster.state.AliasWrites;
-import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
-import io.cutline.cluster.state.OtherClocks;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.QueueDelay;
@@ -27,6 +21,12 @@ import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Admission;
 import io.cutline.exec.admission.ColdStart;
+import io.cutline.net.state.AliasWrites;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;

@@ -1,4 +1,0 @@
-package io.cutline.cluster.state;
-
-/** Replaces a group, unless it has changed since {@code from} was read. */
-public record GroupChange(GroupInfo from, GroupInfo to) {}

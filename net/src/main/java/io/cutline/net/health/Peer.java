@@ -1,0 +1,327 @@
+package io.cutline.net.health;
+
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * What this node knows of one other. Thread-safe.
+ *
+ * <p>The reply to any call shows that it is alive. A request from it does not, since it may be unable to hear us. One that
+ * is quiet while somebody waits for it is probed, which tells a long task from a paused process. It has one probe out at
+ * a time, however many wait, and the longer that requests queue on it, the rarer the probes.
+ *
+ * <p>It is <em>suspect</em> from a failed call or a late probe until it has answered a few probes promptly. That comes and
+ * goes with a garbage collection. It has been <em>well</em> since it last failed to answer at all, was listed as down, or
+ * was replaced for being slow, and whoever would rely on it waits for {@link #SETTLING} or {@link #PROBATION} of that.
+ */
+public final class Peer {
+    /** A node that has just come back may be about to fail again. It is given nothing to lead or relay for this long. */
+    public static final Duration SETTLING = Duration.ofSeconds(5);
+
+    /** It also has writes to catch up on, code to compile and caches to fill. No query should wait for it for this long. */
+    public static final Duration PROBATION = Duration.ofSeconds(30);
+
+    /** On the lane of the requests that it is sent for, so that it needs no connection of its own and shares their fate. */
+    static final Rpc<Rpc.Empty, Rpc.Empty> PROBE =
+            Rpc.of("peer.echo", Rpc.Lane.QUERY, Rpc.Empty.class, Rpc.Empty.class);
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration PATIENT_PROBE_TIMEOUT = Duration.ofSeconds(15);
+    private static final long LEAST_GAP_NANOS = Duration.ofMillis(20).toNanos();
+    private static final long SUSPECT_GAP_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long MOST_GAP_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long PROMPT_NANOS = Duration.ofMillis(40).toNanos();
+    private static final int PROBES_TO_RECOVER = 3;
+
+    private static final double NANOS_PER_OPEN_REQUEST = 1e6;
+    private static final long OVERLOADED_NANOS = Duration.ofMillis(20).toNanos();
+    /** Keeps light work away from a node that has refused some, for a second or two. */
+    private static final long REFUSAL_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** A moving mean of lost time. A bad record fades, or a node that is avoided could never clear it. */
+    private static final class Delay {
+        private static final double FADE_NANOS = 1e9;
+
+        private double nanos;
+        private long atNanos;
+
+        void record(long sampleNanos, long nowNanos) {
+            nanos = 0.75 * nanos(nowNanos) + 0.25 * sampleNanos;
+            atNanos = nowNanos;
+        }
+
+        double nanos(long nowNanos) {
+            return nanos == 0 ? 0 : nanos * Math.exp((atNanos - nowNanos) / FADE_NANOS);
+        }
+    }
+
+    private final String node;
+    private final Transport transport;
+    private final Scheduler clock;
+
+    private boolean everHeard;
+    private long heardNanos;
+    /** When the oldest probe was sent that no reply has followed. */
+    private OptionalLong askedNanos = OptionalLong.empty();
+
+    private long probedNanos;
+    private long patientlyProbedNanos;
+    private long queryAnsweredNanos;
+    private boolean probing;
+    private int probesOwed;
+
+    private boolean listedDown;
+    private boolean lagging;
+    private long wellSinceNanos;
+    private long straggledNanos;
+
+    private int openRequests;
+    private long openWorkNanos;
+    /** All of a request's time but its useful work. */
+    private final Delay delay = new Delay();
+    /** The part of that which it spent waiting for a core. */
+    private final Delay queue = new Delay();
+
+    Peer(String node, Transport transport, Scheduler clock) {
+        this.node = node;
+        this.transport = transport;
+        this.clock = clock;
+        probedNanos = clock.nanoTime() - MOST_GAP_NANOS;
+        patientlyProbedNanos = probedNanos;
+        heardNanos = probedNanos;
+        // With a margin, for callers that read the clock before they first ask about this node.
+        wellSinceNanos = clock.nanoTime() - 2 * PROBATION.toNanos();
+        straggledNanos = wellSinceNanos;
+        queryAnsweredNanos = wellSinceNanos;
+    }
+
+    public synchronized boolean hasBeenWellFor(Duration time) {
+        assert time.compareTo(PROBATION) <= 0 : "nothing longer is remembered";
+        return !listedDown && clock.nanoTime() - wellSinceNanos >= time.toNanos();
+    }
+
+    /** It changes with each new trouble. */
+    public synchronized long wellSinceNanos() {
+        return wellSinceNanos;
+    }
+
+    /** Asking sends the probes that may clear it. */
+    public boolean isSuspect() {
+        synchronized (this) {
+            if (!isLate()) {
+                return listedDown || lagging;
+            }
+        }
+        probe();
+        return true;
+    }
+
+    public synchronized long nanosSinceHeard() {
+        return clock.nanoTime() - heardNanos;
+    }
+
+    /** For how long it has said nothing, though it was probed. */
+    public synchronized long unansweredNanos() {
+        return askedNanos.isEmpty() ? 0 : clock.nanoTime() - askedNanos.getAsLong();
+    }
+
+    /** About how long one more request would wait. */
+    public synchronized double waitNanos(long nowNanos) {
+        return delay.nanos(nowNanos)
+                + (nowNanos - askedNanos.orElse(nowNanos))
+                + openRequests * NANOS_PER_OPEN_REQUEST
+                + openWorkNanos;
+    }
+
+    /** @param workNanos how long it is known to keep a core, which others will wait for */
+    public synchronized void requestOpened(long workNanos) {
+        openRequests++;
+        openWorkNanos += workNanos;
+    }
+
+    public synchronized void requestClosed(long workNanos) {
+        assert openRequests > 0;
+        openRequests--;
+        openWorkNanos -= workNanos;
+    }
+
+    public synchronized boolean hasOpenRequests() {
+        return openRequests > 0;
+    }
+
+    /** Whether requests have lately been waiting long for its cores. */
+    public synchronized boolean isOverloaded() {
+        return queue.nanos(clock.nanoTime()) > OVERLOADED_NANOS;
+    }
+
+    /**
+     * Notes its word on how long a request waited for a core. That answers any probe, which may be stuck behind its pages. One
+     * long task must not make it look overloaded for long.
+     */
+    public synchronized void queued(long nanos) {
+        replied(clock.nanoTime());
+        answeredOnQueryLane();
+        queue.record(Math.min(nanos, MOST_GAP_NANOS), heardNanos);
+    }
+
+    /** Notes that it has refused a request for lack of room. */
+    public synchronized void refused() {
+        queued(REFUSAL_NANOS);
+        delayed(REFUSAL_NANOS);
+    }
+
+    /** Notes time that was lost on a request to it. */
+    public synchronized void delayed(long nanos) {
+        delay.record(nanos, clock.nanoTime());
+    }
+
+    /** Notes that another node has overtaken it at a long task. A narrow link shows in no other way: it lets probes by promptly. */
+    public synchronized void straggled() {
+        straggledNanos = clock.nanoTime();
+    }
+
+    public synchronized boolean hasStraggled() {
+        return clock.nanoTime() - straggledNanos < SETTLING.toNanos();
+    }
+
+    /** Notes a call that got no reply. */
+    public synchronized void failed() {
+        probesOwed = PROBES_TO_RECOVER;
+        unwell();
+    }
+
+    /** Starts its probation again. */
+    public void unwell() {
+        unwellFor(Duration.ZERO);
+    }
+
+    synchronized void unwellFor(Duration time) {
+        long untilNanos = clock.nanoTime() + time.toNanos();
+        if (untilNanos - wellSinceNanos > 0) {
+            wellSinceNanos = untilNanos;
+        }
+    }
+
+    /** A node that was never heard from may only have been started a little after this one. */
+    synchronized void missedPing() {
+        if (everHeard) {
+            unwell();
+        }
+    }
+
+    /** A node whose replies all come late is heard from all the time. So only a call that was sent after a probe can answer it. */
+    synchronized void replied(long sentNanos) {
+        everHeard = true;
+        heardNanos = clock.nanoTime();
+        if (sentNanos - askedNanos.orElse(sentNanos) >= 0) {
+            askedNanos = OptionalLong.empty();
+        }
+    }
+
+    synchronized void setListedDown(boolean down) {
+        if (down != listedDown) {
+            listedDown = down;
+            unwell();
+        }
+    }
+
+    synchronized void setLagging(boolean lags) {
+        lagging = lags;
+    }
+
+    synchronized boolean isLagging() {
+        return lagging;
+    }
+
+    synchronized boolean isInUse() {
+        return openRequests > 0 || (delay.nanos > 0 && clock.nanoTime() - delay.atNanos < PROBE_TIMEOUT.toNanos());
+    }
+
+    synchronized boolean isLate() {
+        return probesOwed > 0 || (probing && clock.nanoTime() - probedNanos > promptNanos());
+    }
+
+    /** For anyone who is waiting for it, as often as they like. */
+    public void probeIfInDoubt() {
+        if (isInDoubt()) {
+            probe();
+        }
+    }
+
+    private synchronized boolean isInDoubt() {
+        return lagging || probesOwed > 0 || nanosSinceHeard() >= gapNanos();
+    }
+
+    /** For a request that is overdue, whose connection may be stuck while others are not. */
+    public void probe() {
+        synchronized (this) {
+            long nowNanos = clock.nanoTime();
+            if (probing || nowNanos - probedNanos < Math.max(gapNanos(), probesOwed > 0 ? SUSPECT_GAP_NANOS : 0)) {
+                return;
+            }
+            probing = true;
+            probedNanos = nowNanos;
+            askedNanos = OptionalLong.of(askedNanos.orElse(nowNanos));
+        }
+        // Outside the lock, which the network's threads take.
+        transport
+                .call(node, PROBE, Rpc.Empty.INSTANCE, PROBE_TIMEOUT)
+                .whenComplete((_, failure) -> probed(failure == null));
+    }
+
+    /** For a caller that is about to give up on it. This goes even if a probe is out, and counts only if it is answered. */
+    public void probeAfresh() {
+        transport.call(node, PROBE, Rpc.Empty.INSTANCE, PROBE_TIMEOUT);
+    }
+
+    /**
+     * For a caller that has no better node to ask. However late the answer, it shows in {@link #nanosSinceQueryAnswer}. A ping goes
+     * too, on a lane that queries cannot fill, so that a node with too many of them is not silent.
+     */
+    public void probePatiently() {
+        probe();
+        synchronized (this) {
+            if (clock.nanoTime() - patientlyProbedNanos < MOST_GAP_NANOS) {
+                return;
+            }
+            patientlyProbedNanos = clock.nanoTime();
+        }
+        transport.call(node, PROBE, Rpc.Empty.INSTANCE, PATIENT_PROBE_TIMEOUT).thenRun(this::answeredOnQueryLane);
+        transport.call(node, PeerHealth.PING, new PeerHealth.Ping(List.of()), PATIENT_PROBE_TIMEOUT);
+    }
+
+    private synchronized void answeredOnQueryLane() {
+        queryAnsweredNanos = clock.nanoTime();
+    }
+
+    /** Unlike a reply on another lane, the answer to a probe or a task shows that requests get through. */
+    public synchronized long nanosSinceQueryAnswer() {
+        return clock.nanoTime() - queryAnsweredNanos;
+    }
+
+    private synchronized void probed(boolean answered) {
+        assert probing;
+        probing = false;
+        if (answered) {
+            replied(probedNanos);
+            answeredOnQueryLane();
+            boolean prompt = heardNanos - probedNanos <= promptNanos();
+            probesOwed = prompt ? Math.max(0, probesOwed - 1) : PROBES_TO_RECOVER;
+        } else {
+            failed();
+        }
+    }
+
+    /** To notice a failure much sooner than requests are served anyway would gain little. */
+    private long gapNanos() {
+        return Math.clamp(4 * (long) queue.nanos(clock.nanoTime()), LEAST_GAP_NANOS, MOST_GAP_NANOS);
+    }
+
+    private long promptNanos() {
+        return Math.max(PROMPT_NANOS, gapNanos() / 2);
+    }
+}

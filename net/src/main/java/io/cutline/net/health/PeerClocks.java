@@ -1,0 +1,116 @@
+package io.cutline.net.health;
+
+import io.cutline.net.transport.ClockReading;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares this node's clock with those in its peers' replies. A peer can speak only for the time since it was first heard, so they take over
+ * from one another, and together account for all time up to {@link #vouchedNanos}. Not thread-safe.
+ */
+final class PeerClocks {
+    /** After this long, drift could hide a stop of more than a few milliseconds. */
+    private static final long FORGET_NANOS = Duration.ofMinutes(10).toNanos();
+
+    /** For a stretch that no peer saw. It ends every lease, and makes queries wait for the next cut. */
+    private static final long UNKNOWN_NANOS = Duration.ofHours(1).toNanos();
+
+    private static final class Witness {
+        final String node;
+        final long sinceNanos;
+        long heardNanos;
+
+        /** Its clock was at most this far ahead, and at least this less {@code errorNanos}. */
+        long leadNanos = Long.MAX_VALUE;
+
+        long errorNanos;
+        long quickestNanos = Long.MAX_VALUE;
+
+        Witness(String node, long sinceNanos) {
+            this.node = node;
+            this.sinceNanos = sinceNanos;
+        }
+    }
+
+    private final LostTime lost;
+    private final Map<Long, Witness> byClock = new HashMap<>();
+    private volatile long vouchedNanos = Long.MIN_VALUE;
+    private long steppedNanos = Long.MIN_VALUE;
+
+    PeerClocks(LostTime lost) {
+        this.lost = lost;
+    }
+
+    /** Any time that was lost before this reading is known. From any thread. */
+    long vouchedNanos() {
+        return vouchedNanos;
+    }
+
+    void hear(ClockReading reading, long nowNanos) {
+        // A call that was under way during a stop may have been answered on either side of it.
+        if (reading.sentNanos() <= steppedNanos) {
+            return;
+        }
+        Witness witness = witness(reading, nowNanos);
+        long most = reading.peerNanos() - reading.sentNanos();
+        long least = reading.peerNanos() - nowNanos;
+        boolean hasGained = least - LostTime.LEAST_NANOS > witness.leadNanos;
+        if (hasGained) {
+            long gain = least - witness.leadNanos;
+            lost.add(vouchedNanos, nowNanos, most - witness.leadNanos + witness.errorNanos);
+            steppedNanos = nowNanos;
+            // Or each of them would tell of the same stop.
+            byClock.values().forEach(other -> other.leadNanos += gain);
+        }
+        if (hasGained || most < witness.leadNanos) {
+            witness.leadNanos = most;
+            witness.errorNanos = most - least;
+        }
+        witness.quickestNanos = Math.min(witness.quickestNanos, most - least);
+        if (witness.sinceNanos <= vouchedNanos) {
+            vouchedNanos = Math.max(vouchedNanos, reading.sentNanos());
+        }
+    }
+
+    private Witness witness(ClockReading reading, long nowNanos) {
+        Witness witness = byClock.get(reading.clock());
+        if (witness == null || nowNanos - witness.heardNanos > FORGET_NANOS) {
+            byClock.values()
+                    .removeIf(other -> other.node.equals(reading.node()) || nowNanos - other.heardNanos > FORGET_NANOS);
+            witness = new Witness(reading.node(), nowNanos);
+            byClock.put(reading.clock(), witness);
+            if (vouchedNanos == Long.MIN_VALUE) {
+                // Until now the node was alone, or had neither a cut nor a lease.
+                vouchedNanos = nowNanos;
+            }
+        }
+        witness.heardNanos = nowNanos;
+        return witness;
+    }
+
+    /** For when only peers answer that were first heard after the others fell silent. Whatever is older than they are is given up. */
+    void writeOffGap(long nowNanos) {
+        byClock.values().stream()
+                .max(Comparator.comparingLong(witness -> witness.heardNanos))
+                .filter(witness -> witness.sinceNanos > vouchedNanos)
+                .ifPresent(witness -> {
+                    long toNanos = Math.max(witness.sinceNanos, steppedNanos);
+                    lost.add(vouchedNanos, toNanos, UNKNOWN_NANOS);
+                    // Those who are waiting reckoned without it.
+                    lost.add(vouchedNanos, nowNanos, 1);
+                    steppedNanos = nowNanos;
+                    vouchedNanos = witness.sinceNanos;
+                });
+    }
+
+    /** The nearest first. */
+    List<String> nodes() {
+        return byClock.values().stream()
+                .sorted(Comparator.comparingLong(witness -> witness.quickestNanos))
+                .map(witness -> witness.node)
+                .toList();
+    }
+}

@@ -1,0 +1,235 @@
+package io.cutline.net.health;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.OtherClocks;
+import io.cutline.net.transport.ClockReading;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Finds the time that this node's clock has missed, by its peers' clocks and by the wall clock. Every reply carries a reading, so a peer is probed
+ * only for a caller that gets no reply otherwise. Callers share their probes. Thread-safe.
+ */
+public final class SecondClock implements OtherClocks {
+    /** While callers wait, more peers are asked this often. So a peer that turns slow or dies costs about this much, once. */
+    private static final Duration WIDEN_EVERY = Duration.ofMillis(5);
+
+    private static final int WIDEN_BY = 3;
+
+    /** A caller that comes while probes are out shares the next ones, but does not wait for a distant peer to answer these. */
+    private static final long MOST_SHARING_NANOS = Duration.ofMillis(2).toNanos();
+
+    private static final long WRITE_OFF_AFTER_NANOS = Duration.ofMillis(400).toNanos();
+
+    private record Waiter(long beganNanos, long sinceNanos, long untilNanos, CompletableFuture<Void> vouched) {}
+
+    private final String self;
+    private final PeerHealth health;
+    private final Scheduler scheduler;
+    private final InstantSource wallClock;
+    private final Supplier<ClusterState> state;
+    private final LostTime byPeers = new LostTime();
+    private final LostTime byWall = new LostTime();
+    private final PeerClocks peers = new PeerClocks(byPeers);
+    private final List<Waiter> waiters = new ArrayList<>();
+    private volatile long wallLeadNanos = Long.MAX_VALUE;
+
+    /** When the last task of a query was sent that has been answered. */
+    private volatile long taskSentNanos = Long.MIN_VALUE;
+
+    /** Whether the last caller needed no probe. The next is then likely to need none, and sends any only when it has to wait. */
+    private volatile boolean repliesCome;
+
+    private volatile boolean outOfReach;
+    private Optional<String> quickest = Optional.empty();
+    private long chosenNanos;
+    private long probedNanos = Long.MIN_VALUE;
+    private boolean widening;
+    private int turn;
+
+    public SecondClock(PeerHealth health, Scheduler scheduler, InstantSource wallClock, Supplier<ClusterState> state) {
+        this.self = health.transport().self();
+        this.health = health;
+        this.scheduler = scheduler;
+        this.wallClock = wallClock;
+        this.state = state;
+        // Often, so that a step is not held against what came long after it.
+        scheduler.repeat(Duration.ofMillis(200), this::readWallClock);
+    }
+
+    @Override
+    public long lostNanosSince(long nanos) {
+        readWallClock();
+        return Math.max(byPeers.since(nanos), byWall.since(nanos));
+    }
+
+    private void readWallClock() {
+        long beforeNanos = scheduler.nanoTime();
+        long wallNanos = TimeUnit.MILLISECONDS.toNanos(wallClock.millis());
+        long most = wallNanos - beforeNanos;
+        if (most < wallLeadNanos || most - LostTime.LEAST_NANOS > wallLeadNanos) {
+            noteWallClock(wallNanos, most);
+        }
+    }
+
+    /** The thread may have been held up between its two readings, so a gain is judged by a third. */
+    private synchronized void noteWallClock(long wallNanos, long mostLeadNanos) {
+        long now = scheduler.nanoTime();
+        if (wallNanos - now - LostTime.LEAST_NANOS > wallLeadNanos) {
+            byWall.add(now, now, mostLeadNanos - wallLeadNanos);
+            wallLeadNanos = mostLeadNanos;
+        } else {
+            wallLeadNanos = Math.min(wallLeadNanos, mostLeadNanos);
+        }
+    }
+
+    /** Takes the reading in each reply, before that reply's caller hears of it. */
+    public void hear(ClockReading reading) {
+        List<Waiter> served = List.of();
+        boolean othersWait;
+        synchronized (this) {
+            boolean isFirst = !isVouched(reading.sentNanos());
+            peers.hear(reading, scheduler.nanoTime());
+            outOfReach = false;
+            if (reading.rpc().name().equals(Peer.PROBE.name())) {
+                // Of probes that went out together, each was sent a moment after the last.
+                if (isFirst && reading.sentNanos() > chosenNanos) {
+                    quickest = Optional.of(reading.node());
+                    chosenNanos = scheduler.nanoTime();
+                }
+            } else if (reading.rpc().lane() == Rpc.Lane.QUERY) {
+                taskSentNanos = Math.max(taskSentNanos, reading.sentNanos());
+            }
+            if (!waiters.isEmpty()) {
+                served = take(waiter -> isVouched(waiter.beganNanos()));
+            }
+            othersWait = waiters.stream().anyMatch(waiter -> waiter.beganNanos() > probedNanos);
+        }
+        if (othersWait) {
+            probeAfter(scheduler.nanoTime());
+        }
+        served.forEach(waiter -> waiter.vouched().complete(null));
+    }
+
+    private List<Waiter> take(Predicate<Waiter> which) {
+        List<Waiter> taken = waiters.stream().filter(which).toList();
+        waiters.removeIf(which);
+        return taken;
+    }
+
+    private boolean isVouched(long nanos) {
+        return peers.vouchedNanos() >= nanos;
+    }
+
+    @Override
+    public boolean areOutOfReach() {
+        return outOfReach;
+    }
+
+    @Override
+    public Check check() {
+        if (isAlone()) {
+            return Check.NONE;
+        }
+        long beganNanos = scheduler.nanoTime();
+        if (!repliesCome) {
+            probeAfter(beganNanos);
+        }
+        return patience -> {
+            repliesCome = taskSentNanos >= beganNanos;
+            return isVouched(beganNanos)
+                    ? CompletableFuture.completedFuture(!byPeers.wasUnknownAt(beganNanos))
+                    : await(beganNanos, patience).thenApply(_ -> !byPeers.wasUnknownAt(beganNanos));
+        };
+    }
+
+    /** Nothing can change in such a cluster while this node stands still. */
+    private boolean isAlone() {
+        ClusterState known = state.get();
+        return known.metadata().members().size() <= 1
+                && known.nodes().keySet().stream().allMatch(node -> node.equals(self) || !known.isUp(node));
+    }
+
+    private CompletableFuture<Void> await(long beganNanos, Duration patience) {
+        long now = scheduler.nanoTime();
+        Waiter waiter = new Waiter(beganNanos, now, now + patience.toNanos(), new CompletableFuture<>());
+        synchronized (this) {
+            if (isVouched(beganNanos)) {
+                return CompletableFuture.completedFuture(null);
+            }
+            waiters.add(waiter);
+            if (!widening) {
+                widening = true;
+                scheduler.schedule(WIDEN_EVERY, this::widen);
+            }
+        }
+        probeAfter(beganNanos);
+        return waiter.vouched();
+    }
+
+    private void probeAfter(long beganNanos) {
+        Optional<String> chosen;
+        synchronized (this) {
+            long now = scheduler.nanoTime();
+            if (probedNanos >= beganNanos || (!isVouched(probedNanos) && now - probedNanos < MOST_SHARING_NANOS)) {
+                return;
+            }
+            probedNanos = now;
+            chosen = quickest.or(() -> peers.nodes().stream().findFirst());
+        }
+        // Outside the lock, which the network's threads take.
+        chosen.map(health::peer).ifPresent(Peer::probeAfresh);
+    }
+
+    private void widen() {
+        long now = scheduler.nanoTime();
+        boolean alone = isAlone();
+        List<Waiter> ended;
+        List<String> asked = new ArrayList<>();
+        synchronized (this) {
+            ended = take(waiter -> alone || now >= waiter.untilNanos());
+            outOfReach = outOfReach || !ended.isEmpty();
+            long waitedNanos = waiters.isEmpty() ? 0 : now - waiters.getFirst().sinceNanos();
+            if (waitedNanos >= WRITE_OFF_AFTER_NANOS) {
+                peers.writeOffGap(now);
+            }
+            if (waitedNanos >= MOST_SHARING_NANOS) {
+                List<String> others = Stream.concat(peers.nodes().stream(), state.get().nodes().keySet().stream())
+                        .filter(node -> !node.equals(self))
+                        .distinct()
+                        .toList();
+                for (int i = 0; i < Math.min(WIDEN_BY, others.size()); i++) {
+                    asked.add(others.get(turn++ % others.size()));
+                }
+            } else {
+                turn = 0;
+            }
+            widening = !waiters.isEmpty();
+            if (widening) {
+                scheduler.schedule(WIDEN_EVERY, this::widen);
+            }
+        }
+        for (String node : asked) {
+            health.peer(node).probeAfresh();
+            health.peer(node).probePatiently();
+        }
+        for (Waiter waiter : ended) {
+            if (alone) {
+                waiter.vouched().complete(null);
+            } else {
+                waiter.vouched().completeExceptionally(ErrorCode.UNAVAILABLE.error(UNVOUCHED));
+            }
+        }
+    }
+}

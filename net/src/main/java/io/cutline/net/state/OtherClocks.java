@@ -1,0 +1,39 @@
+package io.cutline.net.state;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What other clocks say of this node's. A hypervisor can stop that, and a cut or a lease would then seem younger than it is. */
+public interface OtherClocks {
+    String UNVOUCHED = "this node reaches no other, so it cannot be sure how old its cuts are";
+
+    /** For a clock that never stops. */
+    OtherClocks NONE = _ -> 0;
+
+    /** How much more time may have passed since this reading of {@code BootClock} than that shows, as far as is known. Never waits. */
+    long lostNanosSince(long nanos);
+
+    /** Begins to find out whether all is known. Call it before reading an age or a lease, and ask for the outcome before anyone is told. */
+    default Check check() {
+        return Check.NONE;
+    }
+
+    /** As {@link #check}, for what must go on even on a node that reaches nobody. Read the lease once the future has completed. */
+    default Supplier<CompletableFuture<?>> catchUp() {
+        Check check = areOutOfReach() ? Check.NONE : check();
+        return () -> check.outcome(Duration.ofSeconds(1)).exceptionally(_ -> false);
+    }
+
+    /** Whether a check has run out of patience, and no peer has answered since. */
+    default boolean areOutOfReach() {
+        return false;
+    }
+
+    interface Check {
+        Check NONE = _ -> CompletableFuture.completedFuture(true);
+
+        /** False if more time had been lost than was known when it began. Fails with UNAVAILABLE if no peer answers. */
+        CompletableFuture<Boolean> outcome(Duration patience);
+    }
+}

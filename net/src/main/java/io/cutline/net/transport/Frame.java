@@ -1,0 +1,119 @@
+package io.cutline.net.transport;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.Tag;
+import io.cutline.core.wire.WireIn;
+import io.cutline.core.wire.WireOut;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** The header of a message on a connection. On the wire: a length, this header, then the request or reply, if any. */
+sealed interface Frame {
+    /** Raised when a message changes in a way that an older build could misread, or could not do without. A new tag or added field alone is no such change. */
+    int WIRE_VERSION = 6;
+
+    int MAX_BYTES = 512 << 20;
+
+    /** The caller's first frame. Its bytes are the same in every version, so that any version can refuse it. */
+    @Tag(0)
+    record Hello(int version, String from, Optional<String> to, Rpc.Lane lane) implements Frame {
+        public static final Codec<Hello> CODEC = new Codec<>() {
+            @Override
+            public void write(WireOut out, Hello hello) {
+                out.writeLong(hello.version());
+                out.writeString(hello.from());
+                out.writeBoolean(hello.to().isPresent());
+                hello.to().ifPresent(out::writeString);
+                Codec.of(Rpc.Lane.class).write(out, hello.lane());
+            }
+
+            @Override
+            public Hello read(WireIn in) {
+                return new Hello(
+                        (int) in.readLong(),
+                        in.readString(),
+                        in.readBoolean() ? Optional.of(in.readString()) : Optional.empty(),
+                        Codec.of(Rpc.Lane.class).read(in));
+            }
+        };
+    }
+
+    /** Its bytes too are the same in every version, so that any version can tell its operator why. */
+    @Tag(1)
+    record Refused(String reason) implements Frame {
+        public static final Codec<Refused> CODEC = new Codec<>() {
+            @Override
+            public void write(WireOut out, Refused refused) {
+                out.writeString(refused.reason());
+            }
+
+            @Override
+            public Refused read(WireIn in) {
+                return new Refused(in.readString());
+            }
+        };
+    }
+
+    /** @param clock names the clock that its replies are stamped by */
+    @Tag(2)
+    record Welcome(@Added(tag = 10) long clock) implements Frame {}
+
+    /** It names the cluster and the history of its metadata each time, because a node may join one after it has connected. */
+    @Tag(3)
+    record Request(
+            long id,
+            Optional<UUID> cluster,
+            String rpc,
+            @Added(tag = 6) long history) implements Frame {}
+
+    @Tag(4)
+    record Cancel(long id) implements Frame {}
+
+    @Tag(5)
+    record Reply(long id, @Added(tag = 10) long nanos) implements Frame {}
+
+    @Tag(6)
+    record Failure(long id, ErrorCode code, String message) implements Frame {}
+
+    /** The node has no handler for the call, as when it is starting. */
+    @Tag(7)
+    record NotServed(long id) implements Frame {}
+
+    /** Sent by the caller on a quiet connection, and echoed. */
+    @Tag(8)
+    record Ping() implements Frame {}
+
+    static Frame read(WireIn in) {
+        return Codec.of(Frame.class).read(in);
+    }
+
+    default ByteBuf encode() {
+        return encode(_ -> {});
+    }
+
+    default ByteBuf encode(Consumer<WireOut> body) {
+        WireOut out = new WireOut();
+        Codec.of(Frame.class).write(out, this);
+        body.accept(out);
+        if (out.size() > MAX_BYTES - Integer.BYTES) {
+            throw ErrorCode.TOO_LARGE.error("a message of ", out.size(), " bytes is too large to send to another node");
+        }
+        return Unpooled.wrappedBuffer(ByteBuffer.allocate(Integer.BYTES).putInt(0, out.size()), out.view());
+    }
+
+    static LengthFieldBasedFrameDecoder splitter(int maxBytes) {
+        LengthFieldBasedFrameDecoder splitter =
+                new LengthFieldBasedFrameDecoder(maxBytes, 0, Integer.BYTES, 0, Integer.BYTES);
+        // The default would copy a large frame again each time that it grows.
+        splitter.setCumulator(LengthFieldBasedFrameDecoder.COMPOSITE_CUMULATOR);
+        return splitter;
+    }
+}

@@ -1,0 +1,45 @@
+package io.cutline.net.transport;
+
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Looks hosts up on threads of their own, one for each name at most: a name that is gone can take many seconds to fail. */
+final class HostNames {
+    /** May block. */
+    interface Resolver {
+        InetAddress resolve(String host) throws UnknownHostException;
+    }
+
+    private final Resolver resolver;
+    private final Map<String, CompletableFuture<InetAddress>> underWay = new ConcurrentHashMap<>();
+
+    HostNames(Resolver resolver) {
+        this.resolver = resolver;
+    }
+
+    CompletableFuture<InetAddress> lookUp(String host) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+        return literal != null
+                ? CompletableFuture.completedFuture(literal)
+                : underWay.computeIfAbsent(host, this::start);
+    }
+
+    private CompletableFuture<InetAddress> start(String host) {
+        CompletableFuture<InetAddress> address = new CompletableFuture<>();
+        // A virtual thread would hold its carrier for as long.
+        Thread.ofPlatform().daemon().name("net-lookup").start(() -> {
+            try {
+                address.complete(resolver.resolve(host));
+            } catch (UnknownHostException | RuntimeException e) {
+                address.completeExceptionally(e);
+            } finally {
+                underWay.remove(host);
+            }
+        });
+        return address;
+    }
+}

@@ -1,0 +1,204 @@
+package io.cutline.net.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.OtherClocks;
+import io.cutline.net.transport.ClockReading;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node a among peers. To a, a stop of its clock is a jump of all the others. */
+class SecondClockTest {
+    private static final Duration STOP = Duration.ofSeconds(12);
+    private static final Duration MOMENT = Duration.ofMillis(15);
+    private static final Duration PATIENCE = Duration.ofSeconds(4);
+    private static final Rpc<Rpc.Empty, Rpc.Empty> TASK =
+            Rpc.of("task", Rpc.Lane.QUERY, Rpc.Empty.class, Rpc.Empty.class);
+
+    private final Simulation sim = new Simulation(1);
+    private final SimNode a = sim.start("a");
+    private final List<SimNode> processes = new ArrayList<>();
+    private final Map<String, NodeInfo> nodes = new TreeMap<>();
+    private final Transport transport = new Stamping();
+    private Duration wallStep = Duration.ZERO;
+    private int probes;
+    private final SecondClock clock = new SecondClock(
+            new PeerHealth(transport, a),
+            a,
+            () -> Instant.EPOCH.plusNanos(a.nanoTime()).plus(wallStep),
+            () -> new ClusterState(1, nodes, Map.of()));
+
+    private final class Stamping implements Transport {
+        @Override
+        public String self() {
+            return "a";
+        }
+
+        @Override
+        public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+            probes += rpc.equals(Peer.PROBE) ? 1 : 0;
+            long sentNanos = a.nanoTime();
+            return a.call(node, rpc, request, timeout).thenApply(reply -> {
+                SimNode peer = node(node);
+                clock.hear(new ClockReading(node, processes.indexOf(peer), rpc, sentNanos, peer.nanoTime()));
+                return reply;
+            });
+        }
+
+        @Override
+        public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
+            a.serve(rpc, handler);
+        }
+    }
+
+    @BeforeEach
+    void meetPeers() {
+        start("b", "c");
+        call("b", "c");
+    }
+
+    private void start(String... names) {
+        for (String name : names) {
+            SimNode node = sim.start(name);
+            var _ = new PeerHealth(node, node);
+            node.serve(TASK, (_, empty) -> CompletableFuture.completedFuture(empty));
+            processes.add(node);
+            nodes.put(name, new NodeInfo(name, "", "", "", "", true, false));
+        }
+    }
+
+    private SimNode node(String name) {
+        return sim.node(name).orElseThrow();
+    }
+
+    private void call(String... names) {
+        for (int round = 0; round < 2; round++) {
+            Stream.of(names).forEach(name -> transport.call(name, TASK, Rpc.Empty.INSTANCE, PATIENCE));
+            sim.run(MOMENT);
+        }
+    }
+
+    private void stopOwnClock() {
+        processes.forEach(peer -> peer.clock().jump(STOP));
+    }
+
+    private CompletableFuture<Boolean> checkWithin(Duration time) {
+        CompletableFuture<Boolean> outcome = clock.check().outcome(PATIENCE);
+        sim.run(time);
+        return outcome;
+    }
+
+    private Duration lostSince(long nanos) {
+        return Duration.ofNanos(clock.lostNanosSince(nanos));
+    }
+
+    @Test
+    void aStopCountsOnceAndOnlyAgainstWhatCameBefore() {
+        long before = a.nanoTime();
+        stopOwnClock();
+        assertThat(checkWithin(MOMENT)).isCompletedWithValue(false);
+        long after = a.nanoTime();
+        call("b", "c");
+        assertThat(lostSince(before)).isBetween(STOP, STOP.plus(MOMENT));
+        assertThat(lostSince(after)).isZero();
+        assertThat(checkWithin(MOMENT)).isCompletedWithValue(true);
+    }
+
+    @Test
+    void manyShortStopsAddUp() {
+        long before = a.nanoTime();
+        for (int i = 0; i < 1000; i++) {
+            processes.forEach(peer -> peer.clock().jump(Duration.ofMillis(3)));
+            call("b", "c");
+        }
+        assertThat(lostSince(before)).isGreaterThan(Duration.ofMillis(2980));
+    }
+
+    @Test
+    void onlyAForwardStepOfTheWallClockCounts() {
+        sim.run(MOMENT);
+        long before = a.nanoTime();
+        wallStep = Duration.ofDays(-1);
+        assertThat(lostSince(before)).isZero();
+        wallStep = wallStep.plus(STOP);
+        assertThat(lostSince(before)).isCloseTo(STOP, MOMENT);
+    }
+
+    @Test
+    void oneSilentPeerIsNotWaitedForAndWithAllSilentTheCheckFails() {
+        node("c").pause();
+        assertThat(checkWithin(MOMENT)).isCompletedWithValue(true);
+        node("c").resume();
+        node("b").pause();
+        assertThat(checkWithin(MOMENT)).isCompletedWithValue(true);
+        node("c").pause();
+        assertThat(checkWithin(PATIENCE.plusSeconds(1))).isCompletedExceptionally();
+        assertThat(clock.areOutOfReach()).isTrue();
+        node("b").resume();
+        assertThat(checkWithin(Duration.ofMillis(100))).isCompletedWithValue(true);
+        assertThat(clock.areOutOfReach()).isFalse();
+    }
+
+    @Test
+    void peersThatAllRestartedCannotVouchForTheTimeBefore() {
+        long before = a.nanoTime();
+        processes.forEach(SimNode::crash);
+        start("b", "c");
+        assertThat(checkWithin(Duration.ofSeconds(1))).isCompletedWithValue(false);
+        assertThat(lostSince(before)).isGreaterThan(Duration.ofMinutes(10));
+        assertThat(checkWithin(MOMENT)).isCompletedWithValue(true);
+    }
+
+    @Test
+    void peersThatRestartInTurnHandOver() {
+        long before = a.nanoTime();
+        for (String name : List.of("b", "c")) {
+            node(name).crash();
+            start(name);
+            call("b", "c");
+        }
+        assertThat(checkWithin(MOMENT)).isCompletedWithValue(true);
+        assertThat(lostSince(before)).isZero();
+    }
+
+    @Test
+    void checksShareTheirProbes() {
+        List<CompletableFuture<Boolean>> outcomes = Stream.generate(() -> checkWithin(Duration.ofNanos(100)))
+                .limit(100)
+                .toList();
+        sim.run(MOMENT);
+        assertThat(outcomes).allSatisfy(outcome -> assertThat(outcome).isCompletedWithValue(true));
+        assertThat(probes).isEqualTo(2);
+    }
+
+    @Test
+    void queriesThatGetRepliesSendNoProbesAfterTheFirst() {
+        for (int i = 0; i < 100; i++) {
+            OtherClocks.Check check = clock.check();
+            call("b");
+            assertThat(check.outcome(PATIENCE)).isCompletedWithValue(true);
+        }
+        assertThat(probes).isEqualTo(1);
+    }
+
+    @Test
+    void aClusterOfOneAsksNobody() {
+        nodes.clear();
+        assertThat(clock.check().outcome(PATIENCE)).isCompletedWithValue(true);
+        assertThat(probes).isZero();
+    }
+}

@@ -1,0 +1,113 @@
+package io.cutline.raft;
+
+import io.cutline.raft.recovery.Machine;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/** The log of a replica that is not open, and may be damaged. */
+public final class ClosedLog {
+    public interface Entries {
+        void accept(Machine.Position position, byte[] entry) throws IOException;
+    }
+
+    private final LogFolder folder;
+
+    public ClosedLog(Path folder, UUID group) {
+        this.folder = new LogFolder(folder, group);
+    }
+
+    /** The place of the first entry that the files are named for. Its term is 0 if it cannot be read. */
+    public Optional<Machine.Position> first() throws IOException {
+        List<LogSegment> segments = segments();
+        return segments.isEmpty()
+                ? Optional.empty()
+                : segments.getFirst().read().entries().stream()
+                        .findFirst()
+                        .or(() -> Optional.of(
+                                new Machine.Position(0, segments.getFirst().start())));
+    }
+
+    /**
+     * Gives the entries that follow a state, committed or not, as far as the first gap or flaw. Changes nothing.
+     *
+     * @param state of term 0 if that is not known
+     * @return the index that it has reached
+     */
+    public long replayAfter(Machine.Position state, Entries entries) throws IOException {
+        EntryParts<ByteString> parts = new EntryParts<>(EntryChunk::bodyOf);
+        long reached = state.index();
+        for (LogSegment segment : segments()) {
+            List<LogEntryProto> sound = new ArrayList<>();
+            segment.read(sound::add);
+            for (LogEntryProto entry : sound) {
+                // A snapshot has overtaken a log that has another entry in the state's place.
+                boolean overtaken =
+                        entry.getIndex() == state.index() && state.term() > 0 && entry.getTerm() != state.term();
+                if (overtaken || entry.getIndex() > reached + 1) {
+                    return reached;
+                }
+                if (entry.getIndex() == reached + 1) {
+                    reached++;
+                    if (EntryChunk.isOfItsTerm(entry)
+                            && parts.add(entry)
+                            && !EntryChunk.has(entry, EntryChunk.MARKER)) {
+                        entries.accept(
+                                new Machine.Position(entry.getTerm(), reached),
+                                ByteString.copyFrom(parts.earlier())
+                                        .concat(EntryChunk.bodyOf(entry))
+                                        .toByteArray());
+                    }
+                }
+            }
+        }
+        return reached;
+    }
+
+    /** Makes an empty log that carries on from a state, with one voter. */
+    public void beginAfter(Machine.Position state, String voter) throws IOException {
+        folder.begin(state.term());
+        folder.writeConfiguration(LogEntryProto.newBuilder()
+                .setTerm(state.term())
+                .setIndex(state.index())
+                .setConfigurationEntry(RatisRun.configurationOf(List.of(voter)))
+                .build());
+    }
+
+    /** The last sound entry that would reach the machine, committed or not. Changes nothing. */
+    public Optional<Machine.Position> lastSubmitted() throws IOException {
+        List<Machine.Position> found = new ArrayList<>();
+        for (LogSegment segment : segments().reversed()) {
+            LogSegment.Contents contents = segment.read(entry -> {
+                ByteBuffer part = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+                if (part.hasRemaining()
+                        && part.getLong() == entry.getTerm()
+                        && (part.get() & (EntryChunk.LAST | EntryChunk.MARKER)) == EntryChunk.LAST) {
+                    found.add(new Machine.Position(entry.getTerm(), entry.getIndex()));
+                }
+            });
+            if (contents.rotten()) {
+                throw new CorruptReplicaException(segment.file() + " is damaged", null);
+            }
+            if (!found.isEmpty()) {
+                return Optional.of(found.getLast());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private List<LogSegment> segments() throws IOException {
+        try {
+            return folder.segments();
+        } catch (NoSuchFileException neverBegun) {
+            return List.of();
+        }
+    }
+}

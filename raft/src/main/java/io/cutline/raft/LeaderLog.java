@@ -1,0 +1,21 @@
+package io.cutline.raft;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The part of a {@link RaftReplica} that requests use. In simulations a model stands in for it. */
+public interface LeaderLog {
+    /** Cheap enough to call for every request. */
+    RaftReplica.Status status();
+
+    /**
+     * Appends an entry once, and gives the machine's result after a quorum has synced it. The machine sees it only if it
+     * was appended in {@code term}. On failure the outcome is unknown, unless it is {@link NotAppended}.
+     */
+    CompletableFuture<Object> submit(long term, byte[] entry);
+
+    /**
+     * True if a quorum, asked after this call began, had seen no term later than the one that this replica leads in. It
+     * proves that no later leader had been elected when the call began. Calls on one node share their messages.
+     */
+    CompletableFuture<Boolean> confirmLeadership(long term);
+}

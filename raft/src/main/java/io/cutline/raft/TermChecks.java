@@ -1,0 +1,135 @@
+package io.cutline.raft;
+
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
+import io.cutline.raft.recovery.Incumbents;
+import io.cutline.raft.recovery.Voters;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+
+/**
+ * Asks a quorum whether a later term has begun. All that a node asks at about one moment goes in one message a peer.
+ * A check never joins a message that has already left, since those answers would be older than the question.
+ */
+final class TermChecks {
+    /** @param incumbents by group, the only nonce under which the node may answer */
+    public record Question(
+            List<UUID> groups, @Added(tag = 0) Map<UUID, Long> incumbents) {}
+
+    /** The terms of those groups of which the node has a trusted replica. */
+    public record Terms(Map<UUID, Long> terms) {}
+
+    static final Rpc<Question, Terms> TERMS = Rpc.of("raft.terms", Rpc.Lane.CONTROL, Question.class, Terms.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private List<Check> waiting = new ArrayList<>();
+
+    /** @param trustedTerm the term of this node's replica of a group, if it has one and that is trusted under the nonce */
+    TermChecks(Transport transport, Scheduler scheduler, BiFunction<UUID, Optional<Long>, OptionalLong> trustedTerm) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        transport.serve(TERMS, (_, question) -> {
+            Map<UUID, Long> terms = new LinkedHashMap<>();
+            question.groups()
+                    .forEach(group -> trustedTerm
+                            .apply(
+                                    group,
+                                    Optional.ofNullable(question.incumbents().get(group)))
+                            .ifPresent(term -> terms.put(group, term)));
+            return CompletableFuture.completedFuture(new Terms(terms));
+        });
+    }
+
+    /** The caller has just seen that its own replica leads in {@code term}. */
+    CompletableFuture<Boolean> confirm(UUID group, long term, Voters voters, Incumbents incumbents) {
+        Check check = new Check(group, term, voters, incumbents);
+        check.answer(transport.self(), true);
+        if (!check.result.isDone()) {
+            enqueue(check);
+        }
+        return check.result;
+    }
+
+    private synchronized void enqueue(Check check) {
+        waiting.add(check);
+        if (waiting.size() == 1) {
+            scheduler.execute(this::send);
+        }
+    }
+
+    private synchronized List<Check> takeWaiting() {
+        List<Check> checks = waiting;
+        waiting = new ArrayList<>();
+        return checks;
+    }
+
+    private void send() {
+        Map<String, List<Check>> byPeer = new TreeMap<>();
+        for (Check check : takeWaiting()) {
+            for (String voter : check.voters.all()) {
+                byPeer.computeIfAbsent(voter, _ -> new ArrayList<>()).add(check);
+            }
+        }
+        byPeer.remove(transport.self());
+        byPeer.forEach(this::ask);
+    }
+
+    private void ask(String peer, List<Check> checks) {
+        Map<UUID, Long> incumbents = new LinkedHashMap<>();
+        checks.forEach(check -> check.incumbents.of(peer).ifPresent(nonce -> incumbents.put(check.group, nonce)));
+        Question question = new Question(
+                checks.stream().map(check -> check.group).distinct().toList(), incumbents);
+        transport.call(peer, TERMS, question, TIMEOUT).whenComplete((reply, failure) -> {
+            Map<UUID, Long> terms = failure == null ? reply.terms() : Map.of();
+            for (Check check : checks) {
+                check.answer(peer, terms.getOrDefault(check.group, Long.MAX_VALUE) <= check.term);
+            }
+        });
+    }
+
+    private static final class Check {
+        final UUID group;
+        final long term;
+        final Voters voters;
+        final Incumbents incumbents;
+        final CompletableFuture<Boolean> result = new CompletableFuture<>();
+        private final Set<String> agreed = ConcurrentHashMap.newKeySet();
+        private final Set<String> possible = ConcurrentHashMap.newKeySet();
+
+        Check(UUID group, long term, Voters voters, Incumbents incumbents) {
+            this.group = group;
+            this.term = term;
+            this.voters = voters;
+            this.incumbents = incumbents;
+            possible.addAll(voters.all());
+        }
+
+        void answer(String node, boolean agrees) {
+            if (agrees) {
+                agreed.add(node);
+            } else {
+                possible.remove(node);
+            }
+            if (voters.isQuorum(agreed)) {
+                result.complete(true);
+            } else if (!voters.isQuorum(possible)) {
+                result.complete(false);
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+package io.cutline.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+
+import io.cutline.raft.ModelRaft.Bug;
+import io.cutline.raft.recovery.Voters;
+import io.cutline.simulation.Seeds;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The recovering-replica rule under crashes, old and empty disks, pauses, partitions, late messages and changes of voters. */
+class RecoverySimulationTest {
+    private static RecoveryStory settled(long seed, Bug bug) {
+        return new RecoveryStory(seed, bug, List.of(2, 3, 3, 3, 4, 5).get((int) (seed % 6)));
+    }
+
+    private static RecoveryStory moving(long seed, Bug bug) {
+        return new MovingStory(seed, bug, List.of(1, 2, 3, 3).get((int) (seed % 4)));
+    }
+
+    @Test
+    void nothingCommittedIsLostAndTheGroupRecovers() {
+        Seeds.run(300, seed -> assertThat(settled(seed, Bug.NONE).run()).isEmpty());
+    }
+
+    @Test
+    void nothingCommittedIsLostAndTheGroupRecoversWhileItsVotersChange() {
+        Seeds.run(300, seed -> assertThat(moving(seed, Bug.NONE).run()).isEmpty());
+    }
+
+    @Test
+    void nothingCommittedIsLostAndTheGroupRecoversWhenMovesAreGivenUp() {
+        Seeds.run(100, 500, seed -> assertThat(new GivenUpMoveStory(seed).run()).isEmpty());
+    }
+
+    @Test
+    void threeFaultsWhileTwoVotersAddAThirdLeaveALeader() {
+        Seeds.run(
+                20,
+                200,
+                seed -> assertThat(new HalfAddedStory(seed, false).run()).isEmpty());
+    }
+
+    /** What is left of bug 33: the newcomer has the best log, and may not stand. */
+    @Test
+    void expectedToFailTheSameFaultsInALongChangeLeaveNoLeader() {
+        assertThat(new HalfAddedStory(0, true).run()).get(STRING).contains("did not recover");
+    }
+
+    /** Too rare for the usual seeds of the stories above, of which it stuck two in 5,000. */
+    @Test
+    void anAppendDoesNotEndInsideTheChangeThatAddsItsReceiver() {
+        List<String> three = List.of("a", "b", "c");
+        Map<Long, Voters> log = Map.of(18L, new Voters(three, List.of("a", "b")), 21L, new Voters(three, List.of()));
+        LongFunction<Optional<Voters>> named = index -> Optional.ofNullable(log.get(index));
+        assertThat(LongStream.rangeClosed(18, 23)
+                        .map(cut -> new ReconfigurationLimit("c", log.get(21L)).endOfAppend(cut, 21, named)))
+                .containsExactly(18L, 19L, 22L, 22L, 22L, 23L);
+        assertThat(new ReconfigurationLimit("a", log.get(21L)).endOfAppend(20, 21, named))
+                .isEqualTo(20);
+    }
+
+    @Test
+    void oneBrokenLinkStopsNoRecoveryElection() {
+        Seeds.run(300, 1000, seed -> assertThat(new BrokenLinkStory(seed).run()).isEmpty());
+    }
+
+    @Test
+    void twoVotersGoRoundTheBrokenLinkBetweenThem() {
+        Seeds.run(40, 200, seed -> assertThat(new BrokenPairStory(seed).run()).isEmpty());
+    }
+
+    @Test
+    void oneSlowVoterStopsNoRecoveryElection() {
+        Seeds.run(100, 500, seed -> assertThat(new SlowVoterStory(seed).run()).isEmpty());
+    }
+
+    /** What is left of bug 49. It reports in time, so its promise gets no more patience than any other. */
+    @Test
+    void expectedToFailAVoterThatTakesSixSecondsToPromiseStopsARecoveryElection() {
+        RecoveryStory story = SlowVoterStory.withPromisesTaking(Duration.ofSeconds(6));
+        story.sim.run(Duration.ofMinutes(2));
+        assertThat(story.committed).isEmpty();
+
+        story = SlowVoterStory.withPromisesTaking(Duration.ofSeconds(4));
+        story.sim.run(Duration.ofMinutes(2));
+        assertThat(story.committed).isNotEmpty();
+    }
+
+    @Test
+    void nothingCommittedIsLostOnTheWordOfLateReports() {
+        Seeds.run(
+                60,
+                300,
+                seed -> assertThat(SlowVoterStory.amongOtherFaults(seed).run()).isEmpty());
+    }
+
+    @Test
+    void aMoveThatLosesAnyOneNodeAtAnyStepGoesOnWithoutIt() {
+        Seeds.run(
+                600,
+                seed -> assertThat(new StruckMoveStory(seed, Bug.NONE).run()).isEmpty());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VOTES_BY_CONFIGURATION", "JOINS_UNTRUSTED"})
+    void aPlantedBugThatStopsAMoveIsCaught(Bug bug) {
+        assertCaught(bug, StruckMoveStory::new, violation -> violation.contains("without"));
+    }
+
+    private static RecoveryStory settledWithLearners(long seed, Bug bug) {
+        return new RecoveryStory(seed, bug, 3).withLearners(1 + (int) (seed % 2));
+    }
+
+    @Test
+    void learnersCatchUpBeforeTheyAnswerAndNobodyWaitsForThem() {
+        Seeds.run(
+                300,
+                seed -> assertThat(settledWithLearners(seed, Bug.NONE).run()).isEmpty());
+    }
+
+    @Test
+    void nothingCommittedIsLostWhileLearnersComeAndGoAndBecomeVoters() {
+        Seeds.run(
+                300,
+                seed -> assertThat(moving(seed, Bug.NONE)
+                                .withLearners((int) (seed % 3))
+                                .run())
+                        .isEmpty());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LEARNER_COUNTED,replaced", "LEARNER_TRUSTED_AT_ONCE,lacks"})
+    void aPlantedBugOfLearnersIsCaught(Bug bug, String symptom) {
+        assertCaught(bug, RecoverySimulationTest::settledWithLearners, violation -> violation.contains(symptom));
+    }
+
+    @Test
+    void aDiskThatWonARollCallIsLostAndFoundAgain() {
+        Seeds.run(20, seed -> assertThat(new FoundDiskStory(seed).run()).isEmpty());
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "NO_GATE",
+                "MARKER_NOT_COMMITTED",
+                "TRUSTED_ON_ADMISSION",
+                "ELECTION_BY_A_MAJORITY",
+                "RECOVERING_REPLICA_CONFIRMS"
+            })
+    void aPlantedBugIsCaught(Bug bug) {
+        assertCaught(bug, RecoverySimulationTest::settled, violation -> !violation.contains("recover"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "REFILLED_WITH_ITS_TIME_ALONE,lacks",
+        "NO_REPLICATION_LIMIT,recover",
+        "LOGGED_VOTERS_SUFFICE,replaced",
+        "STOPPED_VOTER_COUNTED,recover"
+    })
+    void aPlantedBugInAChangeOfVotersIsCaught(Bug bug, String symptom) {
+        assertCaught(bug, RecoverySimulationTest::moving, violation -> violation.contains(symptom));
+    }
+
+    private static void assertCaught(Bug bug, BiFunction<Long, Bug, RecoveryStory> story, Predicate<String> symptom) {
+        Optional<String> violation = LongStream.range(0, 3000)
+                .parallel()
+                .mapToObj(
+                        seed -> story.apply(seed, bug).run().filter(symptom).map(what -> "seed " + seed + ": " + what))
+                .flatMap(Optional::stream)
+                .findFirst();
+        System.out.println(bug + ": " + violation.orElse("not caught"));
+        assertThat(violation).isPresent();
+    }
+}

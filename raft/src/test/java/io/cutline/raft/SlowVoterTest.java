@@ -1,0 +1,49 @@
+package io.cutline.raft;
+
+import io.cutline.core.rpc.Rpc;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** One voter takes longer over each message than a round of the recovery election waits, or a leader would. */
+@Execution(ExecutionMode.CONCURRENT)
+class SlowVoterTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void itHandsOnWritesThatOnlyItHasAfterAllRestart() throws IOException {
+        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
+            group.leader("a");
+            group.assertWhole();
+            group.stop("c");
+            group.write(5, 0);
+            group.stop("a", "b");
+            group.wipe("b");
+            goesOnBesideSlowA(group, "a", "b", "c");
+        }
+    }
+
+    @Test
+    void itsVoteIsNotWaitedForAfterAnotherRestarts() throws IOException {
+        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
+            group.leader("b");
+            group.assertWhole();
+            group.slowDown("a", Duration.ofMillis(1200), Rpc.Lane.values());
+            group.stop("b");
+            goesOnBesideSlowA(group, "b");
+        }
+    }
+
+    private static void goesOnBesideSlowA(TestGroup group, String... starting) throws IOException {
+        group.slowDown("a", Duration.ofMillis(1200), Rpc.Lane.values());
+        group.start(starting);
+        TestGroup.eventually().atMost(Duration.ofMinutes(3)).until(() -> group.tryWrite(0));
+        group.heal();
+        group.assertWhole();
+    }
+}
