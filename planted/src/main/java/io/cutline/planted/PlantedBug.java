@@ -12,7 +12,7 @@ import io.cutline.cut.ShareHeldCut;
 import io.cutline.exec.exchange.NoFailover;
 import io.cutline.exec.keys.NamesSurviveRestart;
 import io.cutline.exec.task.RewindTooFar;
-import io.cutline.raft.TrustAnyDisk;
+import io.cutline.raft.recovery.TrustAnyDisk;
 import io.cutline.server.rest.WriteAsksEveryGroup;
 import io.cutline.view.ReuseUnpatched;
 import java.nio.file.Path;
