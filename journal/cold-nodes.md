@@ -4,7 +4,7 @@
 
 ## The problem
 
-The [fault check](../docs/promises.md#before-cold-nodes-were-mended) found cold nodes refusing their usual load, and five of them on 8 cores giving cuts of 3 s. The first 10 s after a load had a p99 of over 2 s, where 1 s is the aim.
+The fault check found cold nodes refusing their usual load, and five of them on 8 cores giving cuts of 3 s. The first 10 s after a load had a p99 of over 2 s, where 1 s is the aim.
 We suspected the replay of a returning node, the collector's flags and the rule for stalls. We ran the failing seeds with their first faults only, and sampled each kind of thread's CPU every 2 s.
 
 Unless it says otherwise, a figure is one run on a virtual machine of 8 cores, whose speed drifted by half. **The replay was not the cause of what we reproduced:** the trouble began before any node had restarted.

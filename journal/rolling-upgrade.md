@@ -15,7 +15,7 @@ field with tag 1". So an upgrade would have passed a small rehearsal and failed 
 
 Each new tag or field says since which *wire level* it exists, and the encoder notes the highest level that it has written. The cluster's level is one number in the
 metadata, which its leader raises when every node has told it of a higher one. Three places ask whether a value fits that level: changes to the metadata, a scan's
-fragment, and a divided join. [The docs](../docs/encoding.md#wire-levels) have the rules.
+fragment, and a divided join. The docs have the rules.
 
 A fragment that does not fit loses its last step to the coordinator, until it does. That needs no knowledge of any feature: the coordinator runs the same operators, and is then
 like one worker with all the rows. Once the cluster has the build's level, each check is one comparison.

@@ -24,7 +24,7 @@ So a call costs the two machines 1 to 2 ms whatever it carries, and the process 
 
 ## The bottlenecks, in the order in which we met them
 
-**Upkeep that a large node does not notice.** Rather than slow every cluster down, there are other [`Timings`](../net/src/main/java/io/cutline/net/state/Timings.java), which are sparing when more than 16 nodes have one or two cores.
+**Upkeep that a large node does not notice.** Rather than slow every cluster down, there are other `Timings`, which are sparing when more than 16 nodes have one or two cores.
 There are then five cuts a second and not ten, a leader confirms with one follower and asks the other only if that is late, and a node sends one routine ping a tick and not five. An idle node with two or three replicas answers about 50 calls a second, leaving out the gossip below, and its process takes 7% of the core.
 Pings that are rare grow old, so a node that is asked for a second opinion first pings afresh.
 
