@@ -48,3 +48,9 @@ SELECT * FROM (SELECT DISTINCT ON (country) country, generate_series(1, count(*)
 SELECT DISTINCT ON (country) country, generate_series(1, id) FROM makers ORDER BY country, id
 SELECT DISTINCT ON (country) country, generate_series(0, id) AS g FROM makers ORDER BY country, g DESC
 SELECT DISTINCT ON (id) id, generate_series(id, 0, -1) FROM makers WHERE id = 3
+
+-- Beside an aggregate with DISTINCT, for which the rows are grouped by its arguments first
+SELECT array_agg(x), count(DISTINCT x) FROM unnest(ARRAY[3, 1, 3, 2, 1]) x
+SELECT array_agg(x), array_agg(DISTINCT x) FROM (VALUES (2), (NULL), (2)) v (x)
+SELECT string_agg(id::text, ' '), count(DISTINCT id % 2), sum(DISTINCT id % 3) FROM (SELECT * FROM sales ORDER BY id DESC) q
+SELECT id, array_agg(x), count(DISTINCT x) FROM makers, unnest(ARRAY[id, -1, id, -2, -1]) x WHERE id = 3 GROUP BY id

@@ -203,7 +203,6 @@ final class Grouping {
     }
 
     Node aggregate(Node rows) {
-        // The groups' rows may be gathered in parts, which only keys put together again.
         Optional<Ordering> order = measures.keySet().stream()
                 .filter(Measure::followsInput)
                 .findAny()
@@ -211,7 +210,7 @@ final class Grouping {
                         workspace,
                         rows,
                         measures.keySet().stream().flatMap(Measure::inputs).toList()))
-                .filter(found -> found.isLost() || (found.whole() && !keys.isEmpty()))
+                .filter(this::needsKeys)
                 .map(found -> found.byScalars(workspace));
         Projection inputs = new Projection(workspace);
         List<Ref> groupBy = List.copyOf(keys.values());
@@ -224,6 +223,13 @@ final class Grouping {
         return groupingSets.size() == 1 && masks.isEmpty()
                 ? new Node.Aggregate(input, groupBy, calls, results)
                 : new GroupingSets(workspace, groupingSets, masks).aggregate(input, keys, calls, results);
+    }
+
+    /** A group's rows may be gathered in parts, which only keys put together again. Each value under a DISTINCT makes a part. */
+    private boolean needsKeys(Ordering order) {
+        return order.isLost()
+                || (order.whole() && !keys.isEmpty())
+                || measures.keySet().stream().anyMatch(Measure::distinct);
     }
 
     private AggregateCall call(Measure measure, Projection inputs) {
