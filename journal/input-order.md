@@ -25,5 +25,8 @@ For that reason an uncorrelated `LIMIT` over a recursion is never sorted: the ro
 
 One more kind came from reading: an aggregate's own arguments may hold a subquery, whose join lies between the sort and the aggregate.
 
+**Attacked.** Someone else compared 5,300 random statements with grouping sets, set functions and such orders, on three nodes. 46 differed, and those that were read were of one kind: `array_agg(v), count(DISTINCT w)`.
+A `DISTINCT` aggregate groups the rows by its arguments first, so the other calls were gathered in parts. They now take the keys too.
+
 **A wrong guess.** Elements from several unordered rows were to be kept together by each row's `_id`, or by the array itself. The first reads a column for every row,
 and the second compares a whole array for each element. They are ordered by their place alone, so those of two rows may interleave.
