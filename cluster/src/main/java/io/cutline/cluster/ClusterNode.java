@@ -161,7 +161,13 @@ public final class ClusterNode implements AutoCloseable {
                 new StartCheck(self, catalog, folder, stored::onDisk)));
         admin = own(new ClusterAdmin(
                 catalog,
-                new MetadataRescue(catalog, discovery, new ReplicaCalls(transport), storedStates),
+                new MetadataRescue(
+                        catalog,
+                        discovery,
+                        new ReplicaCalls(transport),
+                        storedStates,
+                        config.writeLease(),
+                        config.tls().isPresent()),
                 new ReplicaCalls(transport),
                 new StatusCollector(transport, scheduler),
                 documents,

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutline.core.access.Rights;
 import io.cutline.net.state.Catalog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +76,38 @@ class WriteLeaseTest {
             cluster.write("a", 40);
             cluster.assertNothingLost("a");
         }
+    }
+
+    @Test
+    void aLossOfMetadataIsAcknowledgedOnlyWhenNoNodeCanAdmitASuspendedUser() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.admin()
+                    .putUser("ana", Optional.of("verifier"), Optional.of(Rights.ALL), Optional.empty())
+                    .join();
+            Catalog hung = cluster.node(0).catalog();
+            eventually().until(hung::holdsWriteLease);
+
+            assertThat(goOnWithOneVoter(cluster)).succeedsWithin(PATIENCE);
+            assertThat(hung.holdsWriteLease()).isFalse();
+        }
+    }
+
+    @Test
+    void whereNobodyLogsInALossOfMetadataWaitsForNoLease() throws IOException {
+        try (TestCluster cluster =
+                new TestCluster(root, 3).writeLease(Duration.ofDays(1)).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            assertThat(goOnWithOneVoter(cluster)).succeedsWithin(PATIENCE);
+        }
+    }
+
+    /** It restarts, so that it cannot still take itself for the leader. */
+    private static CompletableFuture<Void> goOnWithOneVoter(TestCluster cluster) throws IOException {
+        cluster.crash(0, 1, 2);
+        cluster.start(2);
+        return CompletableFuture.runAsync(
+                () -> AcceptedLossTest.acceptMetadataLoss(cluster, 2, 2), Thread::startVirtualThread);
     }
 
     private static void fillAnIndexWithoutReplicas(TestCluster cluster) {

@@ -19,14 +19,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One attempt at {@code accept-metadata-loss}. It begins a history of its own, from the best state that any node in reach has stored. */
+/**
+ * One attempt at {@code accept-metadata-loss}. It begins a history of its own, from the best state that any node in reach has stored.
+ *
+ * @param secured whether clients must log in
+ */
 public record MetadataRescue(
-        MetadataClient metadata, Discovery discovery, ReplicaCalls replicas, StoredStates storedStates)
+        MetadataClient metadata,
+        Discovery discovery,
+        ReplicaCalls replicas,
+        StoredStates storedStates,
+        Duration writeLease,
+        boolean secured)
         implements ClusterAdmin.Action {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataRescue.class);
 
@@ -58,9 +68,21 @@ public record MetadataRescue(
         replicas.force(group.id(), survivors, Optional.of(plan), node -> survey.sighting(group, node))
                 .get();
         // Their leader records the loss before it answers anybody, so that needs neither this call nor this node.
-        long version = metadata.syncPatiently().get().version();
-        awaitJoined(plan.present(), version);
-        metadata.spread(version).get();
+        ClusterState begun = metadata.syncPatiently().get();
+        CompletableFuture<Void> suspended = suspendedEverywhere(begun);
+        awaitJoined(plan.present(), begun.version());
+        metadata.spread(begun.version()).get();
+        suspended.get();
+    }
+
+    /**
+     * A node that is cut off admits the old history's users until its write lease lapses, also those of whom no survivor has heard.
+     * The quicker way of {@code Logins} will not do, as it goes by the groups and nodes that the metadata lists.
+     */
+    private CompletableFuture<Void> suspendedEverywhere(ClusterState begun) {
+        return secured || !begun.users().isEmpty() || !begun.roles().isEmpty()
+                ? metadata.spreadToWriters(begun.version(), Optional.empty(), writeLease)
+                : CompletableFuture.completedFuture(null);
     }
 
     private GroupInfo ownVoters() {

@@ -78,7 +78,7 @@ public interface Admin {
 
     /**
      * Lets the metadata, if it has no leader, go on with the voters that answer. Recent changes may be lost, and with them any index
-     * created since.
+     * created since. Every user and role is suspended. Where there may be any, it then waits until the old write leases have lapsed.
      */
     CompletableFuture<Void> acceptMetadataLoss();
 
