@@ -60,6 +60,18 @@ No lease helps when [the disks that knew of a deletion are gone](bug-new-metadat
 Roles are suspended too. With users alone, a role whose `REVOKE` was lost would have given its old rights to whoever was made a member a month later.
 We thought of letting a new password end a suspension. But then nobody could put a user's rights right before letting the user in.
 
+At first this override waited for no lease, and the manual said so. A tester had a cut-off node acknowledge a suspended user's write 2 s after the command had answered.
+It now waits as a change to a user does, and that write gets 503. The wait is always the full 63 s, since the lost metadata may have listed processes that no survivor knows.
+
+| when to wait | |
+| --- | --- |
+| always | a cluster without logins would wait for nothing. `accept-data-loss` fences its own groups, and a node with writes to a forgotten index [stays out](histories.md) |
+| until the quicker way for users ends | that judges by the listed groups, and the lost metadata may have had others |
+| if the survivors know of a user or role | they may have missed the making of the only one |
+| **that, or if the cluster is secured** | built. The survivors serve during the wait, and a later `accept-data-loss` does not repeat it |
+
+`metadata_loss_brings_back_deleted_user.py` gave each override 60 s, and the second used 57. With the wait in the first, it timed out there. No safe wait fits in 60 s, so the script gives the two the same 120 s between them.
+
 ## How it is tested
 
 The four scripts say `ok`. That of the predecessor now runs `accept-data-loss`, which its copy needs. `documents_last_as_long_as_the_lease.py` has a cut-off node serve for 58 s and refuse after 60.5, and one that is 2 s away serve throughout 100 s.
@@ -72,14 +84,15 @@ The four scripts say `ok`. That of the predecessor now runs `accept-data-loss`, 
 | a process that is not listed as up gets grants | **no seed**, so it has a test of its own |
 | the patient call brings no lease | all four cases of a slow node |
 | it is not made to a silent leader | the case of a slow leader |
-| the override does not wait | `WriteLeaseTest` |
+| either override does not wait | `WriteLeaseTest` |
 
 ## What it costs
 
 | | before | after |
 | --- | --- | --- |
 | documents and logins without the metadata | for ever | 60 s |
-| `accept-data-loss` of a node that has just gone, or just after `accept-metadata-loss` | a few seconds | up to 63 s more |
+| `accept-data-loss` of a node that has just gone, or just after an `accept-metadata-loss` that did not wait | a few seconds | up to 63 s more |
+| `accept-metadata-loss` in a secured cluster | a few seconds | 63 s more |
 | a deletion, or a change to a user, whose quorum is out of reach | never, without an operator | up to 63 s |
 | the same, just after a quorum has restarted at new addresses | 10.5 s, unsafely | up to 63 s |
 | a change to a user beside a node that has been down for over 63 s | 10.5 s | no wait |
