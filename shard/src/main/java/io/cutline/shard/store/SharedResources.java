@@ -19,6 +19,7 @@ record SharedResources(
         MemtableMemory memtables,
         FieldMemory fields,
         WritePace pace,
+        FlushTurn flushTurn,
         ChangeBacklog backlog,
         Turns rewrites,
         Turns reads,

@@ -61,8 +61,10 @@ final class Upkeep {
         }
     }
 
-    synchronized void commit() throws IOException {
+    /** @param beforeSyncs is told when the work for the CPU is done */
+    synchronized void commit(Runnable beforeSyncs) throws IOException {
         flush();
+        beforeSyncs.run();
         Progress progress = flushed;
         if (progress.equals(committed) && !writer.hasUncommittedChanges()) {
             return;
