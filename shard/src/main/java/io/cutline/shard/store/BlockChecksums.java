@@ -12,21 +12,31 @@ final class BlockChecksums implements Closeable {
     private static final int MOST_ON_HEAP = 2048;
 
     private final Optional<Arena> arena;
-    private final MemorySegment sums;
+    private final MemorySegment outside;
+
+    /**
+     * Empty if they lie outside. It is not wrapped as a segment: the compiler keeps one profile for all a process's segments, and a
+     * kind beside native and mapped ones can burden every read of a projection.
+     */
+    private final int[] onHeap;
 
     @SuppressWarnings("MustBeClosedChecker") // It is closed with this.
     BlockChecksums(int blocks) {
         arena = blocks > MOST_ON_HEAP ? Optional.of(Arena.ofShared()) : Optional.empty();
-        sums = arena.map(outside -> outside.allocate(ValueLayout.JAVA_INT, blocks))
-                .orElseGet(() -> MemorySegment.ofArray(new int[blocks]));
+        outside = arena.isPresent() ? arena.get().allocate(ValueLayout.JAVA_INT, blocks) : MemorySegment.NULL;
+        onHeap = new int[arena.isPresent() ? 0 : blocks];
     }
 
     int get(int block) {
-        return sums.getAtIndex(ValueLayout.JAVA_INT, block);
+        return block < onHeap.length ? onHeap[block] : outside.getAtIndex(ValueLayout.JAVA_INT, block);
     }
 
     void set(int block, int checksum) {
-        sums.setAtIndex(ValueLayout.JAVA_INT, block, checksum);
+        if (block < onHeap.length) {
+            onHeap[block] = checksum;
+        } else {
+            outside.setAtIndex(ValueLayout.JAVA_INT, block, checksum);
+        }
     }
 
     @Override
