@@ -63,11 +63,6 @@ public interface Shard extends AutoCloseable {
     /** Makes every entry applied so far durable. Slow, but holds up neither writes nor readers. Free when nothing has changed. */
     void commit() throws IOException;
 
-    /** As {@link #commit}, for one that can wait a second. A node's shards flush for those one at a time, and sync side by side. */
-    default void commitInTurn() throws IOException {
-        commit();
-    }
-
     /** Keeps the files of the last commit from being deleted. Copied into an empty folder, they open as this shard. */
     CommitFiles pinCommit() throws IOException;
 

@@ -116,7 +116,7 @@ final class GroupFiles implements AutoCloseable {
     void save(Checkpoint reached, Runnable betweenShards) throws IOException {
         for (int i = 0; i < shards.size(); i++) {
             // Even writes that all failed have moved the shard's clock, by which tombstones expire.
-            whileOpen(shards.get(i)::commitInTurn);
+            whileOpen(shards.get(i)::commit);
             if (reached.seqNos()[i] != checkpoint.seqNos()[i]) {
                 betweenShards.run();
             }

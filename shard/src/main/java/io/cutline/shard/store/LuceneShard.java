@@ -94,7 +94,7 @@ final class LuceneShard implements Shard, LiveShard {
             chain.grew(before, state.lastChange());
             switch (workshop.memtables().pressureOn(chargeMemtables(), state.lastWideBytes())) {
                 case NONE -> {}
-                case FLUSH_IN_TURN, FLUSH_SOON -> queueFlush();
+                case FLUSH_SOON -> queueFlush();
                 case FLUSH_NOW -> orFail(this::flush);
             }
         }
@@ -168,20 +168,8 @@ final class LuceneShard implements Shard, LiveShard {
 
     @Override
     public void commit() throws IOException {
-        orFail(() -> upkeep.commit(workshop.flushTurn()::passOn));
+        orFail(upkeep::commit);
         afterFlush();
-    }
-
-    @Override
-    public void commitInTurn() throws IOException {
-        if (!hasWideDocuments()) {
-            workshop.flushTurn().await();
-        }
-        try {
-            commit();
-        } finally {
-            workshop.flushTurn().passOn();
-        }
     }
 
     @Override
@@ -258,39 +246,19 @@ final class LuceneShard implements Shard, LiveShard {
     /** Called about once a second. */
     void tick() {
         writer.damage().ifPresent(damage -> workshop.background().flush(() -> stop(damage)));
-        retention.advance(maxSeqNo(), workshop.nanoTime().getAsLong());
-        if (pressure() != MemtableMemory.Pressure.NONE) {
+        long now = workshop.nanoTime().getAsLong();
+        retention.advance(maxSeqNo(), now);
+        if (now - flushDueNanos >= 0
+                || workshop.memtables().pressureOn(chargeMemtables(), 0) != MemtableMemory.Pressure.NONE) {
             queueFlush();
         }
-    }
-
-    private MemtableMemory.Pressure pressure() {
-        MemtableMemory.Pressure pressure = workshop.memtables().pressureOn(chargeMemtables(), 0);
-        if (pressure != MemtableMemory.Pressure.NONE || workshop.nanoTime().getAsLong() - flushDueNanos < 0) {
-            return pressure;
-        }
-        return hasWideDocuments() ? MemtableMemory.Pressure.FLUSH_SOON : MemtableMemory.Pressure.FLUSH_IN_TURN;
-    }
-
-    /** Those would hold the {@link FlushTurn} for seconds, and have turns and threads of their own. */
-    private boolean hasWideDocuments() {
-        return state.held().wideBytes() > 0;
     }
 
     private void queueFlush() {
         if (flushQueued.compareAndSet(false, true)) {
             Background background = workshop.background();
-            Executor threads = hasWideDocuments() ? background::flushWide : background::flush;
-            inBackground(threads, this::flushIfStillDue, () -> flushQueued.set(false));
-        }
-    }
-
-    /** Other shards' flushes may have made room meanwhile. One that misses its turn tries again after the next write or tick. */
-    private void flushIfStillDue() throws IOException {
-        switch (pressure()) {
-            case NONE -> {}
-            case FLUSH_IN_TURN -> workshop.flushTurn().runIfFree(this::flush);
-            case FLUSH_SOON, FLUSH_NOW -> flush();
+            Executor threads = state.held().wideBytes() > 0 ? background::flushWide : background::flush;
+            inBackground(threads, this::flush, () -> flushQueued.set(false));
         }
     }
 

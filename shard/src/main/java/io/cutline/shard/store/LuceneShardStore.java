@@ -79,7 +79,6 @@ public final class LuceneShardStore implements ShardStore {
                 new MemtableMemory(limits),
                 new FieldMemory(limits.pool().child(MemoryUse.FIELDS)),
                 new WritePace(background),
-                new FlushTurn(),
                 new ChangeBacklog(limits.pool().child(MemoryUse.MEMTABLES).limitBytes()),
                 new Turns(limits.pool()),
                 new Turns(limits.pool()),

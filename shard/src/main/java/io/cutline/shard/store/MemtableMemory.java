@@ -13,13 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * only their own writers wait for it.
  */
 final class MemtableMemory {
-    /** Below where {@link WritePace} begins, so that no writer is slowed while a thread that could flush is idle. */
-    private static final double HURRY_FROM_FILL = 0.6;
-
     enum Pressure {
         NONE,
-        /** See {@link FlushTurn}. */
-        FLUSH_IN_TURN,
         FLUSH_SOON,
         FLUSH_NOW
     }
@@ -80,11 +75,9 @@ final class MemtableMemory {
         if (fill > 1 || overrun || excess > addedWideBytes) {
             return Pressure.FLUSH_NOW;
         }
-        boolean due = fill > 0.5;
-        if (fill > HURRY_FROM_FILL || (shard.wideBytes() > 0 && (due || allWide > wideShareBytes / 2))) {
-            return Pressure.FLUSH_SOON;
-        }
-        return due ? Pressure.FLUSH_IN_TURN : Pressure.NONE;
+        return fill > 0.5 || (shard.wideBytes() > 0 && allWide > wideShareBytes / 2)
+                ? Pressure.FLUSH_SOON
+                : Pressure.NONE;
     }
 
     /** How near a shard is to having its writer wait for a flush, which it does above 1. */

@@ -19,7 +19,6 @@ record SharedResources(
         MemtableMemory memtables,
         FieldMemory fields,
         WritePace pace,
-        FlushTurn flushTurn,
         ChangeBacklog backlog,
         Turns rewrites,
         Turns reads,

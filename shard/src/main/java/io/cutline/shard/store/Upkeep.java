@@ -61,10 +61,8 @@ final class Upkeep {
         }
     }
 
-    /** @param beforeSyncs is told when the work for the CPU is done */
-    synchronized void commit(Runnable beforeSyncs) throws IOException {
+    synchronized void commit() throws IOException {
         flush();
-        beforeSyncs.run();
         Progress progress = flushed;
         if (progress.equals(committed) && !writer.hasUncommittedChanges()) {
             return;
