@@ -1,5 +1,6 @@
 package io.cutline.cluster;
 
+import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -53,6 +54,22 @@ class MovedReplicaTest {
 
         cluster.stop(4);
         assertIsInDoubt(3, copy);
+    }
+
+    @Test
+    void aStopIsNotedWhereTheMetadataNeedsThatNodesVote(@TempDir Path other) throws IOException {
+        try (TestCluster pair = new TestCluster(other, 2).start(0, 1)) {
+            pair.awaitGreen();
+            Files.delete(pair.folder(1, ForgottenStartTest.createUnstarted(pair, "a", 1)));
+            pair.awaitGreen();
+            pair.write("a", 10);
+            pair.stop(1);
+
+            eventually()
+                    .untilAsserted(() -> assertThat(pair.state().lastServed())
+                            .singleElement()
+                            .matches(note -> note.stop().isPresent()));
+        }
     }
 
     @Test

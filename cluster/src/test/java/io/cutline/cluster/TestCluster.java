@@ -246,7 +246,9 @@ final class TestCluster implements AutoCloseable {
     /** For nodes that an override gave up, and that must not have joined by themselves, for this reason. */
     TestCluster rejoin(String reason, int... nodes) {
         for (int node : nodes) {
-            assertThat(awaitProblem(node, reason).status()).isEqualTo(Health.Status.RED);
+            Health health = awaitProblem(node, reason);
+            assertThat(health.status()).isEqualTo(Health.Status.RED);
+            assertThat(health.problems().toString()).containsOnlyOnce("cutline admin rejoin");
             assertThat(node(node).joined()).isNotDone();
             assertThat(node(node).rejoin()).succeedsWithin(PATIENCE).isEqualTo(true);
         }

@@ -211,7 +211,7 @@ public final class Histories implements AutoCloseable {
     }
 
     public List<Doubt> doubts() {
-        return Stream.concat(ownDoubt().stream(), discovery.strangers().stream().map(Histories::doubtAbout))
+        return Stream.concat(ownDoubt().stream(), discovery.strangers().stream().map(this::doubtAbout))
                 .toList();
     }
 
@@ -224,13 +224,13 @@ public final class Histories implements AutoCloseable {
                                 .formatted(self.name(), successors, objection, self.http())));
     }
 
-    private static Doubt doubtAbout(Stranger other) {
-        return new Doubt(
-                ("node %s is in another history of the metadata, and may hold what this one lacks: see its own health. "
-                                + "To drop that, run: cutline admin rejoin --http %s")
-                        .formatted(other.name(), other.http()),
-                false,
-                Optional.of(other.name()));
+    /** No node can join a history that has no leader, so that side does not name the command. */
+    private Doubt doubtAbout(Stranger other) {
+        String text = "node " + other.name()
+                + " is in another history of the metadata, and may hold what this one lacks: see its own health";
+        String advice =
+                client.leader().isPresent() ? ". To drop that, run: cutline admin rejoin --http " + other.http() : "";
+        return new Doubt(text + advice, false, Optional.of(other.name()));
     }
 
     private static List<String> names(List<Stranger> strangers) {

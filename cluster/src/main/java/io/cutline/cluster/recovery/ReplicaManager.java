@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -218,14 +219,17 @@ public final class ReplicaManager implements AutoCloseable {
                 .join();
     }
 
-    /** As {@link #close}, and then tells the metadata how far the only replicas got. */
-    public void closeForGood() {
-        List<UUID> serving = replicas.entrySet().stream()
-                .filter(replica -> replica.getValue().isOpen())
-                .map(Map.Entry::getKey)
+    /** As {@link #close}, and tells the metadata how far the only replicas got. That may need this node's vote, so its replica closes last. */
+    public synchronized void closeForGood() {
+        List<UUID> ofIndices = replicas.keySet().stream()
+                .filter(group -> context.metadata().state().indexOf(group).isPresent())
                 .toList();
-        close();
+        List<UUID> serving =
+                ofIndices.stream().filter(group -> replicas.get(group).isOpen()).toList();
+        scrubber.close();
+        stop(ofIndices);
         context.starts().noteStop(serving.stream().filter(this::hasEnded).collect(Collectors.toSet()));
+        close();
     }
 
     /** Closes the replicas, and leaves their files. */
@@ -237,11 +241,15 @@ public final class ReplicaManager implements AutoCloseable {
         closed = true;
         reconciler.close();
         scrubber.close();
-        replicas.values().forEach(ManagedReplica::stop);
-        replicas.forEach((group, replica) -> {
-            if (!replica.awaitEnd(Duration.ofSeconds(30))) {
+        stop(replicas.keySet());
+    }
+
+    private void stop(Collection<UUID> groups) {
+        groups.forEach(group -> replicas.get(group).stop());
+        for (UUID group : groups) {
+            if (!replicas.get(group).awaitEnd(Duration.ofSeconds(30))) {
                 LOG.warn("The replica of group {} has not closed", group);
             }
-        });
+        }
     }
 }
