@@ -70,3 +70,62 @@ Both were timed again at 28379ca.
 On `explosion`, the bulks' p99 was worse in every pair, which the earlier timings did not show. We have not looked for the cause. The two ranges overlap only for the aggregates and for the bulks of `standard`. The host withheld 18 and 64 seconds of CPU from f5f98ea's first run of each profile, against 1 to 8 in the other runs. No timed join or bulk failed or was refused. Of a run's answers, 147 to 154 of 20,833 were replayed on `standard` and 18 to 20 of 43 on `explosion`, and were right.
 
 That is one seed, with no fault, and all the fixes up to that commit together. Each bug's entry has what its fix costs in availability and in formats.
+
+## Where it goes
+
+We read each thread's CPU from `/proc` every second, logged the collector's pauses, and on `standard` sampled stacks with async-profiler in the last 10 s. **Each column is one run,** with the commands above and no answers checked.
+
+| CPU-seconds of all nodes in 30 timed seconds | `standard`: f5f98ea | 28379ca | `explosion`: f5f98ea | 28379ca |
+| --- | --- | --- | --- | --- |
+| all | 298 | 380 | 278 | 324 |
+| the JVM's compilers | 15 | 40 | 14 | 20 |
+| queries | 70 | 86 | 142 | 157 |
+| merges, and builds of projections | 74 | 89 | 12 | 18 |
+| Raft, and applying writes | 59 | 67 | 22 | 25 |
+| checkpoints | 19 | 24 | 9 | 13 |
+| the collector | 7 | 7 | 43 | 49 |
+| *the compilers, before the timed part* | 131 | 96 | 60 | 64 |
+| *bulks, p99 in ms* | 61 | 73 | 141 | 180 |
+
+**No one fix costs the 20%.** The largest part, three tenths, is compiling that has moved into the timed part. Over the whole run there is no more of it. 28379ca merges almost nothing until the warm-up ends, and we suppose that this code is compiled so much later.
+The rest is spread thinly. Methods that the fixes added take about 0.2 of a core together: the seeded hash 0.09, counting a text's words 0.03, and the commit mark 0.02. We did not find what else makes queries and builds dearer.
+
+**The 86% did not come back.** It was 28%, all in the first 10 s, in a run from which the host withheld 12 seconds of CPU against 2. In both builds the collector stops each node for 6 to 7% of the time.
+With no replicas each commit has a second sync, for its mark. But 4d5dcfd had that too, with no loss. So the cause is not known.
+
+## After the merge
+
+`standard`, alternately, with seed 80801. Every answer that was checked was right.
+
+| | 2b570f3 | 01bfe4f2 |
+| --- | --- | --- |
+| joins, p50 in ms | 8.4, 8.2, 8.1 | 8.0, 8.4, 8.2 |
+| joins, p99 in ms | 26.9, 26.8, 26.3 | 27.7, 32.6, 32.9 |
+| bulks, p99 in ms | 64, 63, 61 | 65, 74, 87 |
+| the nodes' cores | 9.2, 8.8, 8.7 | 10.7, 11.3, 11.3 |
+
+Then single runs, profiled as above, on two machines of one kind. The flags are [2b570f3's for the collector](crowded-nodes.md#the-collector), and the turn is [its rule of one flush at a time](cold-nodes.md#making-the-work-smaller).
+
+| machine | | cores | by ten seconds | joins: p50, p99 | bulks: p99 |
+| --- | --- | --- | --- | --- | --- |
+| first | 2b570f3 | 8.9 | 10.2, 8.0, 8.8, 8.4 | 8.1, 26.3 | 60 |
+| first | 01bfe4f2 | 11.2 | 14.1, 11.5, 9.8, 9.2 | 8.5, 28.9 | 65 |
+| first | with the flags | 10.9 | 14.0, 10.8, 9.3, 9.4 | 8.3, 28.2 | 65 |
+| second | 01bfe4f2, while the host withheld 34 s of CPU | 12.7 | 14.5, 11.6, 12.7, 12.0 | 10.4, 36.7 | 88 |
+| second | with the turn | 11.0 | 12.4, 10.9, 10.7, 10.2 | 8.8, 28.8 | 65 |
+| second | with both | 10.8 | 12.6, 10.9, 9.5, 10.3 | 8.7, 28.9 | 67 |
+| second | with both, and `--groups suppliers=2,buyers=2` | 9.8 | 12.2, 8.9, 7.8, 10.1 | 8.0, 26.0 | 64 |
+
+- **Half of the gap is the number of groups:** 1.1 cores. 2b570f3 starts the two small indices with two groups each, and we give them six, so a bulk makes 18 log entries in place of 10. It could afford that because its groups split.
+  Ours keep their number for life, and one thread applies each, so the default stays. An owner who knows that an index is small can set `number_of_groups`.
+- **Most of the rest is in the first 20 s,** when the compilers take about two cores. Over the first 30 s 2b570f3's took about one, counting only threads that lived to the end.
+- **The flags gain 0.2 to 0.3 of a core** here. On `explosion`, timed for 40 s, 2b570f3 took 6.3 cores with a bulks' p99 of 171 ms, and 01bfe4f2 6.8 and 127. With the flags it took 5.6 and 94, and paused half as long, though it also merged less in that run.
+  They stay out until the fault check has run with them: they were [suspected of takeovers](refused-work.md#left-open), and 2b570f3's run, which has them, had the only full collection.
+  To try them, set `CUTLINE_JAVA_OPTS` to `-XX:InitiatingHeapOccupancyPercent=45 -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=25`.
+
+**Wrong guesses.** The first was the collector, which takes 0.15 of a core on `standard` in both builds. The second was that flushes in cold code slow one another down. fce5e793 has the turn, fitted to wide documents and the pace of writers.
+It flattened the first 10 s and saved nothing that we could see, so 4fe276b7 took it out again. Its own machine's run without it was spoiled, so that rests on comparing two machines.
+
+**Not timed by itself:** b6c380d5 keeps a small file's checksums in an array, so that no hot `MemorySegment` lies on the heap. Reading segments had seemed 0.15 of a core dearer in one profile.
+
+**Not tried.** A merge writes through an output of its own class in order to give way, which may make the JVM compile Lucene's writers again when merges begin. The training run may be too short to have merges in it.
