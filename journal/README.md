@@ -115,7 +115,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [The order of an input](input-order.md)
 - [Which expression is a key of grouping sets](keys-of-grouping-sets.md)
 - [Joins that lost their key to a function or a subquery](joins-without-keys.md)
-- [The fault check](fault-check.md)
+- [The fault check](fault-check.md), and [earlier checks of every promise](promise-runs.md)
 - [Planting bugs without shipping them](planted-bugs.md)
 - [Attacking the protocols by reading them](protocol-review.md)
 - [Fuzzing what reads the network](fuzzing.md)

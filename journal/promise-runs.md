@@ -1,0 +1,274 @@
+# Earlier checks of every promise
+
+The ids are those of [the list](../repro/promises.md), which has the latest results. It had 69 promises at f5f98ea, and a second reading of the same documents added Q14 to Q16, M6, O19 to O21 and S8.
+The known issues that are named here are those of ba9da66c. The scripts are in `repro/`.
+
+## Where the documents weakened a promise
+
+These are the statements of f5f98ea. The stronger one stays the promise.
+
+| id | the weaker statement | where |
+| --- | --- | --- |
+| P6 | With 40% of one node's packets lost a cut has aged 5.5 s. Cold nodes that are short of CPU have refused queries. | R "Known limits", promises |
+| P6 | A node without word from a majority of the voters for 10 s refuses queries. Nodes more than 200 ms apart may get no cuts while written to, though P6 says "slowed by any amount". | R "Known limits" |
+| P6 | The check excuses the clients of a node at one end of a broken link, and has dealt no slow disk and no lack of CPU. A replica that cannot write "is reopened, but is not moved". | promises, operations |
+| P6 | R leaves out "by any amount", "for however long", and the sentence on a lost shard. | R |
+| P9 | A flood of writes has been served at 61% of the full rate. The check asks for 70%, and for an answer within 4 s. | R "Known limits", promises, performance |
+| P9 | A node that has just started, or has had an outage, begins queries late for 10 s and more, and does not refuse them. 64 one-core machines collapse from a cold start, and so did one cold cluster that also lost a node. A flood of writes gets queries refused. | operations, performance, R |
+| P9, P8, O15 | Parsing and Lucene's buffers are outside the pool, and a node with 1 GB has run out of memory. R's P8 leaves out "no query ends a node". | R "Known limits", operations |
+| P8 | I says no other *shard's* group. Shards of one index share groups, so the promise holds between groups only. | R, documents |
+| P4 | The first 10 s of joins after a load have a p99 over 2 s. | R "Known limits" |
+| P5, P7 | A cluster whose only seed starts alone on an old disk acknowledges writes that are then lost. An index made on one or two nodes takes writes with the replicas it has. A damaged file counts as the one lost disk. | operations |
+| P5 | After power loss on all, a group resumes only when **all** its replicas are back. | operations |
+| P2 | R leaves out "no write that is later lost". The overrides void earlier cuts. An old disk under an index without replicas is noticed only if its leader is behind a published cut. | R, operations |
+| P3 | `GET` and `_count` are outside a connection's order. Across connections only `min_cut` orders cuts. | documents |
+| W10 | The wait ends after 5 s with no sign of whether it succeeded, and leaves out nodes that are 1.5 s late. | documents |
+| M3 | Until a deletion is acknowledged, cut-off nodes may still take writes, which go with the index. | documents |
+| M4 | "Limits" says at most 6 replicas, which cannot be changed. `documents.md` says 63, and that they can. | operations |
+| Q10 | A timeout does not stop `translate` or some `LIKE` patterns within one value. Statements have further limits of size (54000, 54001). | sql |
+| S4 | A node that is cut off goes by the users that it last heard of until a change is acknowledged, and a running query is not stopped. Keys cannot be revoked. | security |
+
+## The results up to 017985a9
+
+Every node was its own process, under load. `promise_check.py` really loses packets and unsynced writes. The machine was shared, so **results that are only about time may be the machine's**.
+No run has found a lost write, a wrong answer or a torn cut.
+
+"Held" means in the last runs that exercised the promise. **A promise with a bug in the README's [known issues](../README.md#known-issues) is broken, whatever these runs showed.**
+The last column names those bugs. The runs stage few of them, and test no fix that came after their commit.
+
+| id | latest result | on | known issues |
+| --- | --- | --- | --- |
+| **O3** | **Broken** in seeds 801 and 22: an index stayed red | 017985a9 | 8a, 33, 49, and given-up metadata voters |
+| **P9** | **Broken** in seed 802: a flood of writes was served at a fifth of capacity | 017985a9 | 43, 44, 59 |
+| **P4** | **Missed** in seed 801, with a p99 of 2.0 s. Elsewhere it was at most 1.3 s | 017985a9 | 44, 46, 59, and busy cores |
+| **M3** | **Broken** by `metadata_loss_undoes_later_deletion.py`, which seed 801 met by chance. Held elsewhere | 017985a9 | 8c, and given-up metadata voters |
+| **P6** | Held. Beside a fault of one node the oldest cut was 3.6 s | 017985a9 | 42, 44, 46, 50, 59 |
+| **P5**, **P7**, **W1**, **O14** | Held. P7 in one fault, and O14 in two staged requests | 017985a9 | those under "Acknowledged writes can be lost" |
+| **P2**, **P3**, **M1** | Held | 017985a9 | the same, where a cut had shown the lost write, cut ids fall, or an index is set aside |
+| **Q1** | Held | 017985a9 | 15b |
+| **Q9** | Held. The range of SQL was not checked | 017985a9 | 14, 44 |
+| **P8**, **O15** | Held, in two faults and one story | 017985a9 | 32, and one large document that stalls its group |
+| **S4** | Held, in three staged requests | 017985a9 | 18, and users that an override brings back |
+| **O20** | Held on 18 nodes with 32 cores, in five faults. On six saturated cores, c590a5eb missed the promises about time | 017985a9 | 49 |
+| **M5** | Held | 4a2e973 | 15b |
+| B1, B3, B4, P1, W2 to W11, Q2 to Q8, Q11, Q13, M2 | Held. W8 and Q5 also for the ten whole minutes | 017985a9 | |
+| Q10, Q12, O1, O2, O4, O6, O10 to O13, O18 | Held, in one or a few faults each | 017985a9 | |
+| B2, W13, Q14 to Q16, M6, O7, O8, O16, O17, O19, S1 to S3, S5 to S8 | Held, in a few staged requests each, which is thin. B2 had 200,000 keys | 017985a9 | |
+| W12, M4, O9 | Held, in one or a few faults each | fda76153 | |
+| O5 | Held | c590a5eb | |
+| O21 | Not checked here | | |
+
+### The check of 017985a9
+
+On 3 and 5 nodes, eight runs dealt 39 faults beside 334,355 acknowledged writes, 44,291 `GET`s and 52,724 answers. All the staged stories ran too.
+All had `--opts='-Dcutline.cores=2 -XX:TieredStopAtLevel=1'`, but seed 43 had the JVM's usual compilers. Each had six cores unless its row says otherwise, while another long run loaded the rest of the machine.
+For about a minute, a small cluster shared the cores of seeds 16 and 22, and another those of seeds 806 and 807. No seed was run twice.
+
+| seed | arguments | result |
+| --- | --- | --- |
+| 700 | as on fda76153 | ok. Beside `flaky-disk` the oldest cut was 2.1 s, where it had been 8.1 s |
+| 801 | as seed 701 | **O3**: just after `metadata-loss`, the given-up nodes [acknowledged a deletion](bug-new-given-up-metadata-voters.md). It was undone, and that index stayed red, which ended the run before `thin:1` and `power-all`. **P4**: 2.0 s, from two seconds on cold nodes and one just after the drain |
+| 802 | as seed 702, with `--beside tools,schema` | **P9**: of 572 bulks a second 28 were served, and the capacity had been 143. The rest were refused, with a p99 of 2.0 s. No cause was found |
+| 808, 809 | `--faults write-flood --seconds 13 --load .25 --beside tools,schema`, as controls. Seed 808 ran on fda76153, and is not in the counts | ok: 59 and 85 a second were served. They measured capacities of 31 and 59, and so offered under half as much. They show no regression, and do not explain seed 802 |
+| 810 | `--nodes 5 --faults power-all,lost-shard --seconds 10 --load .15 --beside schema` | ok |
+| 16 | as at f5f98ea | ok. The oldest cut was 2.7 s |
+| 22 | as at f5f98ea | **O3**: an index that was made 5 s after the old disk was copied stayed red, as in seed 501. That ended the run before its last fault. Beside lost packets the oldest cut was 3.1 s |
+| 43 | as at f5f98ea | ok, but barely: the slowest join took 9.8 s, of the 10 allowed. Bug 44 is not fixed |
+| 803 to 806 | `--stories local,settings`; `secured,founding`; `roles` and `ten_minutes` with `--heap 512m`, on two cores | ok |
+| 807 | `--stories limits,explosion` | ok |
+| 107 | `--nodes 18 --heap 512m --faults kill@assembler,power-all,woken,partition@assembler,struck-drain --seconds 10 --load .04`, with `cutline.cores=1`, on 32 cores that it shared with the end of the long run | ok, beside a further 107,146 acknowledged writes, 4,841 `GET`s and 13,601 answers. Beside a fault of one node the oldest cut was 2.7 s. Well again 24 s after the loss of power |
+
+### The check of fda76153
+
+Seven runs dealt 40 faults on 3 and 5 nodes, beside 249,627 acknowledged writes, 32,509 `GET`s and 37,216 answers. The staged stories ran too.
+All had `--opts='-Dcutline.cores=2 -XX:TieredStopAtLevel=1'`, but seed 43 had the JVM's usual compilers. Each had six cores unless its row says otherwise. No seed was run twice.
+
+| seed | arguments | result |
+| --- | --- | --- |
+| 16 | as at f5f98ea | ok. The oldest cut was 2.6 s |
+| 42 | as at f5f98ea | ok. Mixed bulks were served at the full rate. Nearly all single writes were served, so that flood was not beyond capacity |
+| 43 | as at f5f98ea | **P6**: 66 of 302 joins had no answer in 10 s, at 40% of capacity. None ended in the 10 s before the kill. One replay of that join had taken 11 s of the warm-up's 20. It is [bug 44](bug-44-cold-nodes.md), and no cause was shown |
+| 700 | `--faults full-disks,woken,needless-override,metadata-loss,hung-disk@leader,slow-disk:1200@assembler,full-disk,loss:30@leader,flaky-disk,thin,power-all-lagging --seconds 10 --load .25 --beside schema` | **P6**: a cut of 8.1 s beside `flaky-disk`, as that node's leaders [failed in turn](bug-new-passing-disk-errors.md). The first form of `passing_disk_errors_age_cuts.py` gave 5.2 and 5.6 s, and 0.4 s without errors |
+| 701 | `--nodes 5 --faults struck-drain:1,loss:30@assembler,hung-disk@assembler,full-disks:3,woken,metadata-loss,thin:1,power-all --seconds 10 --load .15 --beside schema` | ok. Well again 52 s after the full disks |
+| 702 | `--faults heavy-query,stalled-clients,write-flood,query-flood,sigterm@assembler,partition,kill@assembler --seconds 13 --load .25 --beside tools` | ok. The floods were served at 97% and about 80% of capacity |
+| 703 | `--faults stale-wiped-down,two-down,lost-shard,corrupt,replicas,snapshot:1,power-all-old --seconds 8 --load .12`, on four cores | ok |
+| 704 | `--stories local,limits,settings,explosion,secured,founding,roles`, on two cores that it shared with seed 705 | **W13**: a document of 16 MB got 503, while nodes paused for up to 1 s. It ran out of time in `explosion`, so only the first three stories were judged |
+| 705 | `--stories ten_minutes --heap 512m`, on those two cores | ok |
+| 706, 707, 708 | `--stories secured,founding`; `roles` with `--heap 512m`; `explosion`, on four cores | ok |
+| 709 | `--stories limits`, as a control for seed 704 | ok |
+
+### The check of 8c27b7b9
+
+Four runs of `promise_check.py` dealt 26 faults on 3 and 5 nodes, beside 159,291 acknowledged writes, 21,528 `GET`s and 23,981 answers. **No write was lost, no answer was wrong and no cut was torn.**
+All had `--opts='-Dcutline.cores=2 -XX:TieredStopAtLevel=1'` and seven cores, which seeds 642 and 644 shared for a time with other small clusters. No seed was run twice.
+
+| id | result |
+| --- | --- |
+| **O3** | **Broken** in seed 641, by a new bug. An index went from one replica to three, all nodes lost power, and the node that had held the only replica lost its disk. It was sent a checkpoint that named it as the only voter, elected itself, applied an entry of its own, and did not follow the leader again. It stayed untrusted, and health stayed yellow. That was read from its files. It was seen once: five staged tries with such a checkpoint, but without the loss of power, all recovered. Also **failed** in seed 640 |
+| **P6** | **Broken** in seed 641: one answer had a cut of 5.2 s beside `flaky-disk`. No cause was found. Beside the other faults of one node the oldest cut was 4.8 s, and no query failed |
+| O6 | Held on five nodes. Reported as broken in seed 644, where the fault asked for what is not promised |
+| B1, B3, B4, P1 to P5, W1 to W11, Q1 to Q9, Q11, Q13, M1 to M3, O11 to O13 | Held. The p99 of `age_ms` while healthy was at most 1.1 s |
+| B2, W13, Q14 to Q16, M6, O1, O4, O15 to O19, S5, S8 | Held, in a few checks each. B2 had 200,000 keys |
+| P7 to P9, W12, Q10, Q12, M4, M5, O2, O5, O7 to O10, O14, O20, O21, S1 to S4, S6, S7 | Not checked. Nor were the ten whole minutes of W8 and Q5 |
+
+| seed | arguments | result |
+| --- | --- | --- |
+| 640 | `--faults worst,power-all,kill@assembler,hung-disk@leader --seconds 10 --load .25 --beside schema,tools` | **O3**: as in seed 104, `accept-metadata-loss` on a cut-off node undid a deletion, and that index stayed red. The fault holds back the deletions of `schema`, but not those of `tools`. That ended the run, so seed 644 dealt the last four faults |
+| 641 | `--faults erratic --seconds 10 --load .25 --beside schema,tools` | **O3** after `thin`, and **P6**, as above |
+| 642 | `--nodes 5 --faults kill@assembler,pause@leader,partition@assembler,loss:30@leader,drain --seconds 13 --load .15 --beside schema` | ok. The oldest cut was 2.8 s |
+| 643, 645, 646 | `--stories local`; `limits`; `settings,explosion,roles` | ok |
+| 644 | `--faults power-all,kill@assembler,hung-disk@leader,struck-drain --seconds 10 --load .25 --beside schema,tools` | **O6**: the drained node kept its replicas. Among three nodes they have nowhere to go, so `struck-drain` needs four |
+
+### The check of c590a5eb
+
+Eight runs of `promise_check.py` dealt 59 faults on 1 to 18 nodes, beside 375,538 acknowledged writes, 30,944 `GET`s and 50,334 answers. **No write was lost, no answer was wrong and no cut was torn.**
+All had `--opts='-Dcutline.cores=2 -XX:TieredStopAtLevel=1'` (one core on 18 nodes) and six cores. Only seeds 607 to 609 had those to themselves, and 602 shared eight with much else. The set `erratic` is new.
+Seeds 600, 601 and 603 were stopped unjudged, on cores that were many times overloaded.
+
+| id | result |
+| --- | --- |
+| **O3** | **Broken** by `brief_disk_error_wedges_replica.py`, which seed 604 met by chance, and by `failed_log_deletion_leaves_index_red.py`. Also failed in seed 608 |
+| **P6** | **Broken** by `stalled_log_reader_stops_all_sql.py`, and in seed 607, as in bug 44. Also failed on saturated cores, in seeds 604 to 606 and 608 |
+| **P4**, **Q9**, **M4**, **O11** | **Failed** on saturated cores, by old cuts and the errors that follow them: P4 in seeds 604 to 606 and 608, Q9 in 604 and 605, M4 in 606, O11 in 604. Held elsewhere |
+| **O20** | Held, but for the promises about time, which 18 nodes **missed** on six saturated cores |
+| B1, B3, B4, P1 to P3, P5, W1 to W11, Q1 to Q8, Q11, Q13, M1 to M3 | Held |
+| P7, P8, P9, W12, Q10, Q12, O1, O2, O4 to O6, O9, O10, O12, O13, O18 | Held, in one or a few faults each. Floods of plain bulks and of single writes were not dealt |
+| B2, W13, Q14 to Q16, M6, O7, O8, O14 to O17, O19, S1 to S8 | Held, in a few staged requests each |
+| M5, O21 | Not checked. Nor were the ten whole minutes of W8 and Q5 |
+
+The three scripts' bugs were fixed afterwards. These runs do not test those fixes.
+
+| seed | arguments | result |
+| --- | --- | --- |
+| 602 | `--nodes 1 --faults flaky-disk:3,power,flaky-disks:4,full-disks:1,flaky-disk:5,few-files,flaky-disks,failing-disk,power,clocks --seconds 8 --load .15` | ok |
+| 604 | `--faults frozen-disk-and-log@assembler,frozen-files@assembler,full-disks,hung-disk@leader,woken,metadata-loss,slow-disk:1200@assembler,needless-override,loss:30@leader,resets@assembler,flaky-disk@assembler,few-files@assembler --seconds 15 --load .25 --beside schema,tools,rare` | **O3**: after `few-files` one replica never opened again, which ended the run before four more faults. Cuts of 29 and 7 s in the first two faults, while other clusters started on its cores. Seed 607 repeated those two |
+| 605 | `--nodes 4 --faults flaky-disks,thin:1,resets-all,flaky-disks:4,few-files-all,sigterm-all,flaky-disk:5,thin,pause-all --seconds 8 --load .12 --beside schema` | Cuts of 15 s before the first fault, beside seed 604 |
+| 606 | `--nodes 5 --faults dead-disk@assembler,link:2@assembler,kill@leader,loss:20@assembler,sigterm@assembler,struck-drain:1,full-disk,partition,power-all,replicas,power-all-old --seconds 13 --load .15` | Cuts of 5.1 s after `power-all` and 6.1 s in `replicas`, while another cluster started on its cores |
+| 607 | `--faults frozen-disk-and-log@assembler,frozen-files@assembler,clocks,heavy-query,stalled-clients,mixed-flood,query-flood,cold@assembler --seconds 13 --load .25` | **P6**: cold nodes refused 4 of 260 queries beside a kill. The p99 of `age_ms` was 0.5 s, and the floods were served at about 90% of capacity |
+| 608 | `--nodes 18 --heap 512m --faults kill@assembler,partition@leader,power-all --seconds 12 --load .03` | A cut of 5.6 s beside the kill. **O3**: 3 minutes after the loss of power, nodes were still being listed as down in turn, and some groups had no leader |
+| 609 | `--stories`, all but `ten_minutes` | ok |
+| 610 | `--faults partition,stale-wiped-down,lost-shard,two-down --seconds 14 --load .12` | ok |
+| 611 | `--nodes 4 --faults outage:3@assembler,corrupt --load .08` | ok |
+
+### The scripts
+
+`run_all --state fixed` ran its 110 cases on b9623d1, five at a time on three cores each, and 105 said `ok`.
+
+| case | result |
+| --- | --- |
+| `cursors_on_a_view_end_node.py` | [A later fix had brought bug 28 back](bug-28-idle-cursors.md). That is mended, and it says `ok` |
+| `wide_texts_hold_up_other_writes.py` | [Bug 27 was not wholly fixed](bug-27-ordinary-writes-end-nodes.md). That is mended, and it says `ok` |
+| `timeout_does_not_stop_like.py` | [The script counted the JVM's compilers](bug-25-expressions-cannot-be-stopped.md). Corrected, it says `ok` |
+| `slow_relay_is_never_avoided_by_writes.py`, `dead_relay_in_far_zone_is_never_replaced.py` | Their large clusters could not be staged on three cores, so they have no verdict |
+
+On 63dbd389 it ran the 63 fixed cases of bugs 1 to 5, 8c, 9 to 14, 22, 23, 25 to 27, 29, 33 to 40, 47 and 48, and all said `ok`.
+
+### The runs of `promise_check.py`
+
+On three nodes unless they say otherwise, and with `--opts='-Dcutline.cores=2 -XX:TieredStopAtLevel=1'`. Seed 43 had the JVM's usual compilers, and 18 nodes had `cutline.cores=1`.
+From seed 301 on, each cluster had four cores to itself and its clients, unless its row says otherwise. Up to seed 22 on 4d5dcfd, the host took a quarter to a third of their time.
+The runs marked ‡, here and below, were made by the authors of the fixes that they test, so they are no independent check. "About" names the commit that the tested change became.
+
+| seed | on | arguments | result |
+| --- | --- | --- | --- |
+| 101 | f00cd54 | `--faults several,crash-loop,corrupt,old-disk,full-disk --seconds 12 --load .4 --beside schema` | ok |
+| 102 | f00cd54 | `--nodes 5 --faults replicas,power-all,drain,power-all-old,replicas,power-all-lagging,stale-wiped-down,storm,outage:3@assembler --seconds 15 --load .3 --beside schema` | ok |
+| 103 | f00cd54 | `--faults full-disks,woken,needless-override,metadata-loss,full-disks:2,woken@assembler,metadata-loss --seconds 12 --load .4 --beside schema` | ok |
+| 14, 15 | c4be94f | `--stories all`, in two parts | ok |
+| 104 | c4be94f | `--nodes 5 --faults struck-drain,woken,struck-drain:1@assembler,metadata-loss,full-disks:3,needless-override --seconds 12 --load .3 --beside schema` | **P4**: 2.6 s. **O3**: `accept-metadata-loss` on a cut-off node undid a deletion that the others had made, and that index stayed red, which ended the run. That is what the override risks, so the fault now holds deletions back |
+| 16 | c4be94f | as at f5f98ea, below | **P6**: with syncs of 1.2 s on one node, a cut of 8.2 s and five failed queries, as in bug 40 |
+| 105 | c4be94f | `--nodes 18 --heap 512m --faults kill@assembler,pause@leader,partition@assembler,power-all,struck-drain,woken,link@assembler --seconds 12 --load .08` | **P4, P6, O3, O18**: cuts of 17 s with no fault and 29 s beside the kill. It ended after the third fault, as cuts stayed over 1.5 s old. The recorder itself stalled over 100 times |
+| 106 | 560be05 | `--faults storm,failing-disk,hung-disk@leader,full-disks,corrupt,crash-loop,storm,power-all-lagging,woken --seconds 12 --load .4 --beside schema,tools` | **P4**: 1.7 s. **P6**: a cut of 5.4 s beside the failing disk. It shared its cores with seed 105 |
+| 107 | ed41a7f | `--nodes 18 --heap 512m --faults kill@assembler,power-all,woken,partition@assembler,struck-drain --seconds 10 --load .04` | **P4, P6, Q9, O18**: on six saturated cores, refusals before the first fault, and a cut of 17 s beside the kill. Well again only 185 s after the loss of power. It was not compared with f5f98ea |
+| 108 | ed41a7f | `--nodes 5 --faults metadata-loss,full-disks:3,needless-override,woken,replicas,power-all-old,struck-drain:1 --seconds 10 --load .15 --beside schema` | **P4**: 2.0 s |
+| 43 | 98e3218 | as at f5f98ea | ok, but bug 44 shows only by chance |
+| 109 | 242119b | `--faults power-all-old,metadata-loss,full-disks,power-all-lagging,stale-wiped-down,needless-override,corrupt,old-disk --seconds 8 --load .25 --beside schema` | ok |
+| 22, 42 | 0e2561c | as at f5f98ea | **Not judged.** They ran at the same time, and each lost two nodes to a SIGKILL whose sender is unknown, with nothing in the nodes' or the kernel's logs. So neither turned green again, and both were stopped |
+| 110 | f7ee73a | `--faults sigterm@assembler,partition,heavy-query,kill,failing-disk --seconds 13 --load .3` | ok. A cut of 4.6 s beside the failing disk |
+| 111 | f7ee73a | `--faults full-disks,power-all-old,woken,metadata-loss,power-all --seconds 8 --load .3 --beside schema` | ok |
+| 42 | f7ee73a | `--faults mixed-flood --load .3` | **P9**: no bulk served of a capacity of 180 a second, and a fifth unanswered, as in bug 43 |
+| 112 | fb81bd6 | `--nodes 5 --faults stale-wiped-down,power-all --seconds 8 --load .2` | ok |
+| 301 | 7f3ef0e | `--faults full-disks,hung-disk@leader,power-all-old,woken,link@assembler,metadata-loss,loss:30@leader,power-all-lagging,partition,needless-override,slow-disk:1200@assembler,stale-wiped-down --seconds 14 --load .3 --beside schema,rare` | **O3**: an index that was younger than the old disk had lost two replicas, and stayed red, as in seed 201 |
+| 302 | 6c3cc97 | `--nodes 5 --faults struck-drain:1,hung-disk@assembler,full-disks:3,link:2@assembler,woken,power-all-old,loss:30@leader,metadata-loss,power-all-lagging,needless-override --seconds 12 --load .2 --beside schema,rare` | **P6**: a cut of 6.8 s beside the packet loss, as the lossy node's leads were taken over 8 s (bug 42). **P4**: 2.6 s. The four cores were 7% idle |
+| 16 | 6c3cc97 | as at f5f98ea | ok. The oldest cut was 3.7 s |
+| 22 | 4d5dcfd | as at f5f98ea | **P6**: a cut of 5.6 s with 40% of the assembler's packets lost (bug 42). **P4**: 2.8 s. The four cores were 9% idle |
+| 42 | 4a2e973 | as at f5f98ea | **P9**: mixed bulks were served at 68% of capacity, and all were answered. The flood of one-document bulks was served at 40%, and again overran its client |
+| 303 | 4a2e973 | `--faults partition@leader,power-all-lagging --seconds 30 --load .3 --beside schema,rare` | ok |
+| 304 | 4a2e973 | `--stories`, all but `ten_minutes` | ok |
+| 107 | bcb5404 | as above, on 32 quiet cores | ok. The oldest cut beside a fault of one node was 3.1 s |
+| 400 | bcb5404 | `--stories ten_minutes` | ok, up to 600 s, past a lost disk and a loss of power |
+| 401 | bcb5404 | `--earlier` f5f98ea, `--faults upgrade:1 --seconds 10 --load .25 --beside schema`, with `-Dcutline.spill_above=2mb` | **P4**: 2.1 s, on the same cores as seed 400. A mistake in the next fault, `snapshot`, ended the run |
+| 402 | bcb5404 | `--faults snapshot,spill,snapshot:1,births,spill:1 --seconds 8 --load .12`, with the same flag | ok. Power was lost eight times inside an install, at each of its first six moves and deletions. It is not known whether `spill:1` filled the disk. A first try never struck an install, and was stopped unjudged |
+| 403 | bcb5404 | `--alone --faults grow,power-all,tumult,births,tumult:1 --seconds 8 --load .15 --beside schema` | ok |
+| 404 | bcb5404 | `--nodes 5 --earlier` f5f98ea, `--faults upgrade:2,births,tumult,forgotten:1,births:1 --seconds 8 --load .08` | **P4**: 3.4 s, on saturated cores. After one loss of power on all, the cluster was well only at the limit of 3 minutes. It also faulted O6, but `forgotten` had given up after seconds, by a mistake that is now corrected |
+| 405 | d72a2e6 | `--faults hung-disk@leader,slow-disk:1200@assembler,full-disk,loss:30@leader,full-disks,woken,needless-override,metadata-loss,old-disk,power-all-old --seconds 10 --load .2 --beside schema` | ok. The oldest cut beside a fault of one node was 2.7 s |
+| 406 | d72a2e6 | `--nodes 4 --faults forgotten:1 --load .05`, in a form that restarted a second node during the rebuilding | **O6**: the absent node could not be forgotten. Groups that were on both waited for it, as P7 demands, so the fault asked for what is not promised. It now pauses that node, and cuts its power afterwards |
+| 406 | 95c7ee4 | the same, in the present form | ok |
+| 408 | 95c7ee4 | `--faults kill@assembler,cold@assembler --seconds 8 --load .2 --beside schema` | ok, but bug 44 shows only by chance |
+| 22 ‡ | about bef275f7 | as at f5f98ea, on five cores | **P4**: 1.7 s, on the idle index. The four losses of packets gave cuts of 2.2 to 2.9 s. On starved cores, a cut in `lossy_node_stalls_cuts.py` [still aged 5.5 s](bug-42-lossy-node.md) |
+| 42 ‡ | about a10b66ae | as at f5f98ea, on seven cores, with the flood of one-document bulks sent by `single_writes.py` | ok. With that client the latter flood also passed before the fix, so this [does not show the fix](bug-43-floods-of-writes.md#floods-of-single-writes) |
+| 43 ‡ | 86820f11 | as at f5f98ea, on six cores | ok. The slowest join took 2.1 s, but bug 44 shows only by chance |
+| 501 | bb1874ee | `--faults loss:30@leader,link@assembler,power-all-old,kill@assembler,slow:1100@leader,stale-wiped-down,power-all-lagging --seconds 10 --load .25 --beside schema` | **O3**: an index that was made 4 s after the old disk was copied had lost two replicas, and stayed red, as in seed 301. No other index did. That ended the run before its last fault. The oldest cut beside a fault of one node was 2.8 s, and the p99 while healthy 0.6 s |
+| 502 | bb1874ee | the same, with that last fault alone | **P4**: 1.9 s, in about 200 answers. The old cuts came within one second, just after the cluster was well again, as one node gave up several leads |
+
+### The runs of `bin/cutline check`
+
+Each with `--cache both --beside transactions,schema`, though that was not noted for seeds 512 and 230.
+
+| seed | on | arguments | result |
+| --- | --- | --- | --- |
+| 201 | c4be94f | `--faults kill,empty-disk,old-disk,corrupt-file,full-disk,kill-all-lose-disk,stale-wiped-down,storm,recreate-split,change-replicas,rotting-files,add-node --write-rate 1000 --join-rate 10 --replay-seconds 30` | **Red for good** after `stale-wiped-down`, which ended the run. An index was younger than the old disk, so it had lost two replicas, and waited for an operator, as the fix of bug 8a intends. The story now has no index made in that moment |
+| 202 | ed41a7f, with that story | `--nodes 5 --faults stale-wiped-down,recreate-split,change-replicas,stale-wiped-down --write-rate 500 --join-rate 5 --replay-seconds 20 --no-timing` | no violation |
+| 203 | 242119b | `--faults kill,pause,partition,heavy-loss,lost-shard,heavy-query,kill-all-lose-disk --write-rate 1000 --join-rate 10 --replay-seconds 15` | no violation, timed. Writes stalled for at most 1.6 s, and the oldest cut was 3.3 s |
+| 305 | 759474b | `--faults kill,heavy-loss,hung-disk,broken-link,kill-all-lose-disk --write-rate 1000 --join-rate 10 --replay-seconds 15` | no violation, timed. Writes stalled for at most 2.0 s, and the oldest cut was 3.2 s |
+| 902 | bcb5404 | `--nodes 18 --heap 512m -Dcutline.cores=2 --faults kill@relay,slow:600@relay,cut-off-relay,pause@assembler --replay-seconds 15`, on 32 quiet cores | no violation, timed. Writes stalled for at most 1.9 s, and the oldest cut was 4.5 s |
+| 407 | 95c7ee4 | `--faults kill,hung-disk@leader,partition,full-disk,kill-all-lose-disk --write-rate 1000 --join-rate 10 --replay-seconds 10`, on four cores | no violation, timed. Writes stalled for at most 2.0 s, and the oldest cut was 3.5 s |
+| 512 ‡ | about bef275f7 | `--nodes 6`, with 1,000 writes and 10 joins a second on five cores, as a stand-in for six machines. Without `clock-step` | **P4**: up to 1.6 s. **P6**: a cut of 8.3 s and three failed queries beside [a broken link](bug-new-silent-link.md). After the fix (8a331e99) only that fault was dealt again: no violation, and 3.0 s. Heavy loss gave 3.0 and 2.8 s |
+| 230 ‡ | before c12d309c | its four faults, on seven cores | **P9**: a flood of writes was served at 61% of capacity. A flood of queries on cold nodes had a p99 of 10 s, and 7 of 774 had no answer. A large query beside stalled clients took 2.5 times as long, while the host took nearly half of the cores' time |
+| 230 ‡ | about c12d309c | `--faults write-flood`, on seven cores | **P9**: [67% of capacity](bug-43-floods-of-writes.md#the-rate-of-seed-230), where 70% is asked for |
+| 700 ‡ | 86820f11 | `-Dcutline.projections=random --replay-seconds 15`, and the first twenty faults but `clock-step`, on six cores | no violation. It was not run before the fixes of bug 59 |
+
+## What runs at f5f98ea showed
+
+14 runs of `repro/promise_check.py` on 3 and 5 nodes, with 82 faults, 694,988 acknowledged writes, 104,710 `GET`s and 108,817 answers, and one run of its staged stories. Packets and
+unsynced writes were really lost. Each cluster shared 4 to 8 cores with its clients, so results that are only about time may be the machine's. The judge caught 22 of 22 doctored records, and both planted bugs that were tried.
+
+| id | result |
+| --- | --- |
+| **P6** | **Broken** four ways. `slow_unreplicated_index_stops_all_cuts.py`: no cut of any index for over 30 s. `slow_disk_gets_lead_back.py`: 13 s, and failed queries. `lossy_node_stalls_cuts.py` and seed 22: up to 11.9 s at 20% loss. `held_cut_lost_by_faults_in_turn.py`. Unexplained: 5.8 s beside a frozen disk (seed 16), and failures beside a kill on cold nodes (seed 43) |
+| **P9** | **Broken.** `mixed_bulks_collapse_writes.py` and seed 42: 0 to 1 bulks a second, half unanswered. Plain floods of bulks (94% of capacity) and of queries (87%) held, and so did stalled clients. A flood of one-document bulks failed too, but overran its client |
+| **Q9** | **Broken** on cold nodes: `cold_nodes_refuse_queries.py` and seed 43. The range of SQL was not checked |
+| **Q5** | **Broken** by `held_cut_lost_by_faults_in_turn.py`. Otherwise held, in 20,421 checks of transactions of up to 2 minutes |
+| **Q4** | No answer was too old, in 98,082. Once, in the first script under P6, the error named no shard |
+| **O13** | **Broken.** `load_stops_if_first_node_is_down.py` and seed 21. No load that ended well lost or doubled a row |
+| **P4** | **Failed** in 5 of 14 runs (seeds 1, 2, 12, 13, 21), with a p99 of 1,524 to 1,943 ms on busy cores, mostly just after a start. No cause was found |
+| O3 | Green again after every fault. In the flood of one-document bulks a node ended by a SIGKILL whose sender is unknown |
+| P1, B1, B3, B4, Q6, Q7, Q8, Q11, Q13 | Held: every answer, among them 44,442 joins, 256 that a fault met, 6,615 `COPY`s and 526 slow reads |
+| P2, P3, Q1, Q2, Q3 | Held: every cut, 7,913 with `latest` and 6,444 with `min_cut` |
+| P5, W1, W2, W3, W6 | Held: every write, also through five losses of power on all nodes with a wiped or an old disk |
+| W4, W5, W7, W8, W9, W10, W11 | Held, with `if_seq_no`, `create` and `update` racing through all nodes; 12,084 counts; 620 waits. Tombstones were not watched for a full 10 minutes |
+| P7, W12, P8 | Held, in one or two faults each |
+| M1, M2, M3, M4, M5 | Held: 202, 95, 13,190, 2,781 and 18 checks |
+| O1, O2, O11, O12 | Held: 39, 3,192, 244 and 18 checks |
+| O4, O5, O6, O9, O10, O18, Q10, Q12 | Held, in one or two faults each. Seed 21 faulted O5 by a mistake in the rule, since corrected |
+| B2, W13, O7, O8, O14 to O17, S1 to S7 | Held, in a few staged requests each, which is thin. B2 had 200,000 keys |
+
+The runs, each with `--opts='-Dcutline.cores=2 -XX:TieredStopAtLevel=1'`. Those marked * had the JVM's usual compilers, and those marked † also `-Dcutline.view_eager=true`.
+The sets have grown since, so the faults are written out.
+
+| seed | arguments |
+| --- | --- |
+| 1 *†, 3 *† | `--faults kill,power-all --seconds 8`; `--faults kill --seconds 8` |
+| 2 *† | `--faults hung-disk@leader,loss@leader --beside schema,tools` |
+| 11 | `--faults slow-disk:300,slow-disk@leader,slow-disk@assembler,hung-disk@leader,hung-disk@assembler,failing-disk,full-disk,large-packets@leader,large-packets@assembler --seconds 25 --load .5` |
+| 12 † | `--faults partition,deaf,mute,link@leader,link@assembler,loss@leader,loss@assembler,slow@leader,slow@assembler,flap,narrow --seconds 25 --load .5 --beside schema` |
+| 13 | `--faults several,sigterm@assembler,crash-loop,corrupt --load .5 --beside schema` |
+| 14 | `--stories all` |
+| 15 | `--faults loss:10@assembler,loss:20@assembler,loss:30@assembler,loss:20@leader,loss:30@leader,loss:60@assembler,flap:700@assembler,flap:1000@leader,stutter:700@assembler,starve@assembler --seconds 30 --load .5 --beside rare` |
+| 16 | `--faults frozen-disk@leader,frozen-disk@assembler,slow-disk:700@assembler,slow-disk:1200@leader --seconds 45 --load .5 --beside rare,schema` |
+| 21 † | `--nodes 5 --faults sigterm@assembler,link:2@assembler,link:3@leader,replicas,recreate:2,drain,outage:3@assembler,empty-disk,lost-shard,power-all,hung-disk@assembler,storm --seconds 20 --load .3 --beside schema,tools,rare` |
+| 22 | `--nodes 5 --faults loss@assembler,loss@leader,loss:20@assembler,loss:20@assembler,slow:1100@assembler,slow-disk@leader,stale-wiped-down,outage:1@leader --seconds 25 --load .4 --beside schema,rare` |
+| 41 * | `--faults heavy-query,write-flood,query-flood,stalled-clients,kill-all --load .5` |
+| 42 | `--faults mixed-flood,single-flood --load .3` |
+| 43 * | `--faults cold@assembler --load .3` |
+| 44 | `--faults pause@assembler,old-disk,power,recreate,sigterm@leader --seconds 6 --load .5 --beside schema` |
