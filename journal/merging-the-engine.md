@@ -41,4 +41,21 @@ The conflicts were committed as they were, and resolved module by module. So the
 - The cherry-pick silently dropped two rows of a test that refuses `routing`.
 - The first merge by path let `{"example.com": null}` drop `"example.com.au"`. A tester found it.
 
+## Every reproduction, once
+
+The 188 cases that must say `ok` ran on c42886d8, eight at a time on a machine that was busy with other tests. None said `BUG`. 176 said `ok`, and nine more when they were staged again alone.
+
+- `load_alters_or_drops_rows.py` needed `--type`, since `load` asks about its long amount. It then said `ok`.
+- `wide_self_join_ends_node.py` timed out twice at 600 s, where ba9da66c answers in 79. Two stack samples were both in a spilled join that fills another join's table, so the new order of joins is the suspect.
+- `late_accept_data_loss_drops_writes.py` could not place its pause inside the command, twice.
+
+In the same overload, with some 290 runnable threads on 32 cores, `FaultCheckTest`'s first case ran into its limit of 600 s in its last story. Every restart before that had taken three to four times as long as usual.
+With more room its seed, 253988466, took about 205 s with no violation, and that story passed four more times.
+
+## Left open
+
+- `load` cannot tell a header from a first row of text, and does not part cells at spaces. It takes `NA` among unquoted text, serial days and pandas' default JSON as they are.
+- `bin/fuzz sql` stops on one of its seeds, where four calls of `to_regtype` allocate more than its bound.
+- `GROUP BY date_trunc('hour', at)` outside UTC took 228 ms against 101, in one run before a look-up was taken out.
+
 [What the merged code costs](what-the-fixes-cost.md) has the timings.
