@@ -129,3 +129,22 @@ It flattened the first 10 s and saved nothing that we could see, so 4fe276b7 too
 **Not timed by itself:** b6c380d5 keeps a small file's checksums in an array, so that no hot `MemorySegment` lies on the heap. Reading segments had seemed 0.15 of a core dearer in one profile.
 
 **Not tried.** A merge writes through an output of its own class in order to give way, which may make the JVM compile Lucene's writers again when merges begin. The training run may be too short to have merges in it.
+
+## The merged code misses its aim
+
+The aim was to be within a tenth of 2b570f3. Three alternating runs each, with seed 80801. No join failed, and every checked answer was right. The single pair on `explosion` above was too kind.
+
+| | 2b570f3 | e3ae5c24 | median |
+| --- | --- | --- | --- |
+| `standard`: the nodes' cores | 8.8, 8.3, 8.3 | 11.0, 11.6, 10.7 | +31% |
+| joins, p50 in ms | 8.1, 7.9, 8.0 | 8.3, 8.8, 8.3 | +3% |
+| joins, p99 in ms | 27.8, 26.0, 24.4 | 30.2, 29.7, 27.1 | +14% |
+| bulks, p99 in ms | 64, 61, 63 | 68, 71, 61 | +7% |
+| the load, in s | 20, 16, 16 | 21, 21, 22 | +32% |
+| `explosion`: the nodes' cores | 5.8, 5.3, 6.2 | 7.2, 5.9, 7.1 | +23% |
+| aggregates, p50 in ms | 112, 106, 116 | 119, 110, 115 | +3% |
+| exports, p50 in ms | 921, 1,010, 1,197 | 1,352, 1,134, 1,217 | +21% |
+| bulks, p99 in ms | 117, 129, 115 | 144, 122, 136 | +16% |
+| the load, in s | 41, 44, 41 | 50, 48, 51 | +22% |
+
+The slower load has not been profiled.
