@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -35,12 +36,19 @@ final class ColumnSurvey {
     private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
     /** How databases and spreadsheets write that there is no value. */
-    private static final Set<String> DUMPED_NULLS = Set.of(Backslashes.NULL, "NULL", "#N/A");
+    private static final Set<String> DUMPED_NULLS = Set.of(Backslashes.NULL, "NULL", "null", "(null)", "#N/A", "NaN", "<NA>");
+
+    /** Namibia or North America among other such letters, and R's missing value elsewhere. */
+    private static final String NA = "NA";
+
+    private static final Pattern INITIALS = Pattern.compile("[A-Z]{2,5}");
 
     /** So few words among numbers or dates stand for missing values, however often they come. */
     private static final int FEW_WORDS = 2;
 
     private final String name;
+    private final String missing;
+    private final BitSet looks = new BitSet();
     private final NumbersSeen numbers;
     private final DatesSeen dates;
     private final Set<String> someWords = new HashSet<>();
@@ -53,9 +61,13 @@ final class ColumnSurvey {
     private boolean hasProse;
     private Cell firstWord;
     private Cell firstDumpedNull;
+    private Cell firstNa;
+    private boolean onlyInitials = true;
 
-    ColumnSurvey(String name, FileOptions options) {
+    /** @param missing what the file is known to write for no value. A cell that holds it all the same had quotes */
+    ColumnSurvey(String name, FileOptions options, String missing) {
         this.name = name;
+        this.missing = missing;
         this.numbers = new NumbersSeen(options.decimal);
         this.dates = new DatesSeen(options.dates);
     }
@@ -70,12 +82,16 @@ final class ColumnSurvey {
         }
         if (!Character.isLetter(text.charAt(0)) && !ADDRESS.matcher(text).matches() && numbers.add(cell)) {
             dates.addNumber(cell);
+            looks.set(lookOf("0"));
         } else if (BOOLEAN.matcher(text).matches()) {
             booleans++;
         } else if (!dates.add(cell)) {
             words++;
             firstWord = firstWord == null ? cell : firstWord;
             firstDumpedNull = firstDumpedNull == null && DUMPED_NULLS.contains(text) ? cell : firstDumpedNull;
+            firstNa = firstNa == null && text.equals(NA) && !missing.equals(NA) ? cell : firstNa;
+            onlyInitials = onlyInitials && INITIALS.matcher(text).matches();
+            looks.set(lookOf(text));
             onlyCodes = onlyCodes && CODE.matcher(text).matches();
             onlyAmounts = onlyAmounts
                     && (AMOUNT.matcher(text).matches() || SPACED.matcher(text).matches());
@@ -88,12 +104,34 @@ final class ColumnSurvey {
 
     /** Whether its name may be its first value, in a file with no header. A year often heads a column of numbers. */
     boolean isNamedLikeItsCells() {
-        var first = new ColumnSurvey(name, new FileOptions());
+        var first = new ColumnSurvey(name, new FileOptions(), "");
         first.add(0, name);
         return (first.dates.count() > 0 && dates.count() > 0)
+                || (first.booleans > 0 && booleans > 0 && name.length() > 1)
                 || (first.numbers.count() > 0
                         && numbers.count() > 0
                         && !YEAR.matcher(name).matches());
+    }
+
+    /** Whether its name is one that columns often have, or is written as none of its cells is. */
+    boolean hasNameOfItsOwn() {
+        return Heading.of(name).isUsual()
+                || YEAR.matcher(name).matches()
+                || (hasCells && !looks.get(lookOf(name)));
+    }
+
+    /** Which kinds of character a text has, as bits. Spaces and most punctuation vary within a column, and do not count. */
+    private static int lookOf(String text) {
+        int kinds = 0;
+        for (int i = 0; i < text.length(); i++) {
+            char next = text.charAt(i);
+            kinds |= (Character.isLowerCase(next) ? 1 : 0)
+                    | (Character.isUpperCase(next) ? 2 : 0)
+                    | (Character.isDigit(next) ? 4 : 0)
+                    | (next == '_' ? 8 : 0)
+                    | (next == '@' || next == '/' ? 16 : 0);
+        }
+        return kinds;
     }
 
     boolean hasCells() {
@@ -120,11 +158,13 @@ final class ColumnSurvey {
     private String guess(DecimalMark usual, Optional<DecimalMark> ofFile) throws Ambiguity {
         long values = numbers.count() + dates.count();
         if (words == 0 && booleans == 0 && values > 0) {
-            return dates.count() > 0 ? "date" : numbers.type(numbers.mark(usual, ofFile));
+            return dates.count() > 0 || (Heading.of(name).suggestsDays() && dates.areSerialDays()) ? "date" : numbers.type(numbers.mark(usual, ofFile));
         } else if (words == 0 && booleans > 0 && values == 0) {
             return "boolean";
         } else if (firstDumpedNull != null) {
             throw missingOrText(firstDumpedNull, "as a program writes a missing value");
+        } else if (firstNa != null && !(onlyInitials && someWords.size() > 1)) {
+            throw missingOrText(firstNa, "as R writes a missing value");
         } else if (words > 0 && onlyDates) {
             throw new Ambiguity("%s, a date in no usual form; give its pattern to --date-format, or give %s"
                     .formatted(firstWord, firstWord.asText()));

@@ -30,7 +30,7 @@ final class CsvFile implements DataFile {
         boolean mapsAll = index.map(Index::isDynamic).orElse(true);
         Map<String, ColumnSurvey> surveys = survey();
         boolean namesNoField = Collections.disjoint(known.keySet(), surveys.keySet());
-        if (namesNoField && options.columns.isEmpty()) {
+        if (namesNoField && options.columns.isEmpty() && !options.header) {
             requireHeader(surveys);
         }
         if (!mapsAll && !known.isEmpty() && !surveys.isEmpty() && namesNoField) {
@@ -67,7 +67,7 @@ final class CsvFile implements DataFile {
     private Map<String, ColumnSurvey> survey() throws IOException {
         Map<String, ColumnSurvey> surveys = new LinkedHashMap<>();
         try (CsvLines lines = lines()) {
-            lines.names().forEach(name -> surveys.put(name, new ColumnSurvey(name, options)));
+            lines.names().forEach(name -> surveys.put(name, new ColumnSurvey(name, options, layout.missing())));
             for (var line = lines.next(); line.isPresent(); line = lines.next()) {
                 last = line.get();
                 hasFaults |= last.fault().isPresent();
@@ -95,9 +95,16 @@ final class CsvFile implements DataFile {
         for (var column : surveys.entrySet()) {
             if (column.getValue().isNamedLikeItsCells()) {
                 throw new Ambiguity(
-                        "line %d has %s, which may be a column's name or its first value; give --columns if the file has no header, or a --type for that column"
+                        "line %d has %s, which may be a column's name or its first value; give --columns if the file has no header, or --header, or a --type for that column"
                                 .formatted(layout.skip() + 1, Json.write(column.getKey())));
             }
+        }
+        if (surveys.keySet().stream().anyMatch(name -> name.length() > 1)
+                && surveys.values().stream().anyMatch(ColumnSurvey::hasCells)
+                && surveys.values().stream().noneMatch(ColumnSurvey::hasNameOfItsOwn)) {
+            throw new Ambiguity(
+                    "line %d looks like the lines below it, so it may be the header or the first row; give --header, or --columns if the file has none"
+                            .formatted(layout.skip() + 1));
         }
     }
 

@@ -4,7 +4,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,7 +53,7 @@ record CsvLayout(
                 }
             }
         }
-        char delimiter = named.isPresent() ? named.get() : findDelimiter(file, skip, usual);
+        char delimiter = named.isPresent() ? named.get() : findDelimiter(file, skip, header, usual);
         boolean padded = header != null
                 && !Character.isWhitespace(delimiter)
                 && header.indexOf(delimiter) >= 0
@@ -153,7 +156,7 @@ record CsvLayout(
         return cells.size() == 1 && (cells.get(0) == null || cells.get(0).isBlank());
     }
 
-    private static char findDelimiter(TextFile file, int skip, char usual) throws IOException {
+    private static char findDelimiter(TextFile file, int skip, String firstLine, char usual) throws IOException {
         List<Character> inHeader = new ArrayList<>();
         List<Character> fitting = new ArrayList<>();
         List<Character> belowHeader = new ArrayList<>();
@@ -181,15 +184,32 @@ record CsvLayout(
             throw new Ambiguity(
                     "line %d names one column, but '%s' parts the lines below it; give --skip with the number of lines above the header, or --delimiter"
                             .formatted(skip + 1, belowHeader.getFirst()));
+        } else if (likely.isEmpty() && firstLine != null && mayBePartedBySpaces(file, skip, firstLine)) {
+            throw new Ambiguity(
+                    "spaces may part its cells or belong to its one column; give --delimiter space, or --delimiter , for one column");
         }
         return likely.isEmpty() ? usual : likely.getFirst();
+    }
+
+    private static boolean mayBePartedBySpaces(TextFile file, int skip, String firstLine) throws IOException {
+        List<Integer> widths = new CsvLayout(file, skip, ' ', true, false).firstWidths();
+        return widths.size() > 1
+                && widths.getFirst() > 1
+                && (firstLine.contains("  ") || 2 * Collections.frequency(widths, widths.getFirst()) > widths.size());
+    }
+
+    /** Where spaces part the cells, several are as one. */
+    List<String> cellsOf(CSVRecord row) {
+        return delimiter == ' ' && missing.isEmpty()
+                ? row.stream().filter(Objects::nonNull).toList()
+                : Arrays.asList(row.values());
     }
 
     /** How many cells the first rows have, as far as they can be parsed. */
     private List<Integer> firstWidths() throws IOException {
         List<Integer> widths = new ArrayList<>();
         try (CSVParser rows = open()) {
-            rows.stream().filter(row -> !isBlankLine(row)).limit(SAMPLE_ROWS).forEach(row -> widths.add(row.size()));
+            rows.stream().filter(row -> !isBlankLine(row)).limit(SAMPLE_ROWS).forEach(row -> widths.add(cellsOf(row).size()));
         } catch (UncheckedIOException e) {
             requireBadQuoting(e);
         }

@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +39,7 @@ final class CsvLines implements Closeable {
         this.nulls = options.nulls;
         this.parser = layout.open();
         this.records = parser.iterator();
-        this.header = options.columns.isEmpty() && hasNext() ? records.next().toList() : options.columns;
+        this.header = options.columns.isEmpty() && hasNext() ? layout.cellsOf(records.next()) : options.columns;
         try {
             for (String cell : header) {
                 names.add(cell == null ? "" : fieldFor(layout.file().checked(cell), fields));
@@ -77,8 +76,8 @@ final class CsvLines implements Closeable {
 
     Optional<Line> next() throws IOException {
         for (long line = nextLine(); hasNext(); line = nextLine()) {
-            CSVRecord cells = records.next();
-            if (names.size() == 1 || isRow(Arrays.asList(cells.values()))) {
+            List<String> cells = layout.cellsOf(records.next());
+            if (names.size() == 1 || isRow(cells)) {
                 try {
                     return Optional.of(new Line(line, byName(line, cells), Optional.empty()));
                 } catch (IllegalArgumentException e) {
@@ -111,7 +110,7 @@ final class CsvLines implements Closeable {
         return layout.skip() + parser.getCurrentLineNumber() + 1;
     }
 
-    private Map<String, String> byName(long line, CSVRecord cells) throws Ambiguity {
+    private Map<String, String> byName(long line, List<String> cells) throws Ambiguity {
         if (cells.size() != names.size()) {
             throw new IllegalArgumentException(
                     "%d cells, where the header has %d".formatted(cells.size(), names.size()));

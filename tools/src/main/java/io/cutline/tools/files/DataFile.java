@@ -44,6 +44,7 @@ interface DataFile {
             if (first == '[') {
                 return new Typed(ids -> new JsonArrayRows(text, ids), options.types);
             } else if (first == '{' || ending.contains("json")) {
+                JsonTable.requireNone(text);
                 return new Typed(ids -> new JsonRows(text, ids), options.types);
             }
         }

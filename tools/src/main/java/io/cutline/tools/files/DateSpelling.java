@@ -2,6 +2,7 @@ package io.cutline.tools.files;
 
 import java.text.Format;
 import java.text.ParsePosition;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -28,6 +29,13 @@ record DateSpelling(String pattern, Function<String, Optional<String>> toIso) {
     private static final Pattern ISO_8601 =
             Pattern.compile("\\d{4}-\\d\\d-\\d\\d(T\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,9})?)?(Z|[-+]\\d\\d(:\\d\\d)?)?)?");
     private static final Pattern COUNT = Pattern.compile("-?\\d{1,15}");
+
+    static final String SERIAL_DAY = "serial_day";
+
+    /** From April 1900, since spreadsheets disagree on that February. */
+    private static final Pattern DAYS = Pattern.compile("[1-9]\\d{2,6}([.,]\\d{1,20})?");
+
+    private static final LocalDate DAY_ZERO = LocalDate.of(1899, 12, 30);
 
     /** Two digits are a year from this one on, as in PostgreSQL. */
     private static final int FIRST_SHORT_YEAR = 1970;
@@ -66,6 +74,8 @@ record DateSpelling(String pattern, Function<String, Optional<String>> toIso) {
         return switch (pattern) {
             case "epoch_millis" -> counting(pattern, Instant::ofEpochMilli);
             case "epoch_second" -> counting(pattern, Instant::ofEpochSecond);
+            case SERIAL_DAY ->
+                new DateSpelling(pattern, cell -> Optional.of(cell).filter(DAYS.asMatchPredicate()).map(DateSpelling::serialDay));
             default -> {
                 Format fullDay = format(pattern, "H", "[ ][XXX][X]['UTC']");
                 Format halfDay = format(pattern, "h", "[ ]a");
@@ -80,6 +90,15 @@ record DateSpelling(String pattern, Function<String, Optional<String>> toIso) {
                 cell -> Optional.of(cell)
                         .filter(COUNT.asMatchPredicate())
                         .map(count -> instant.apply(Long.parseLong(count)).toString()));
+    }
+
+    /** A spreadsheet saves too few places for anything finer than a second. */
+    private static String serialDay(String cell) {
+        double days = Double.parseDouble(cell.replace(',', '.'));
+        var time = DAY_ZERO.atStartOfDay().plusSeconds(Math.round(days * Duration.ofDays(1).toSeconds()));
+        return days == Math.floor(days)
+                ? time.toLocalDate().toString()
+                : time.toInstant(ZoneOffset.UTC).toString();
     }
 
     private static Format format(String day, String hour, String ending) {

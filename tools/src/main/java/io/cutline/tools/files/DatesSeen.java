@@ -17,6 +17,9 @@ final class DatesSeen {
     /** As milliseconds these are the years 2001 to 2286, and no other way to write a time has so many. */
     private static final int DIGITS_OF_MILLISECONDS = 13;
 
+    /** The years 1927 to 2064. */
+    private static final Pattern SERIAL_DAY = Pattern.compile("[1-5]\\d{4}([.,]\\d+)?");
+
     private final List<DateSpelling> given;
     private List<DateSpelling> fitting = DateSpelling.USUAL;
     private long count;
@@ -24,6 +27,7 @@ final class DatesSeen {
     private Cell firstDayInDigits;
     private Cell firstOtherNumber;
     private boolean hasMilliseconds;
+    private boolean onlySerialDays = true;
 
     DatesSeen(List<DateSpelling> given) {
         this.given = given;
@@ -56,6 +60,7 @@ final class DatesSeen {
 
     /** It is a date only if its column is one of dates. */
     void addNumber(Cell cell) {
+        onlySerialDays = onlySerialDays && SERIAL_DAY.matcher(cell.text()).matches();
         if (DAY_IN_DIGITS.matcher(cell.text()).matches()) {
             firstDayInDigits = firstDayInDigits == null ? cell : firstDayInDigits;
         } else {
@@ -63,6 +68,16 @@ final class DatesSeen {
             hasMilliseconds |= cell.text().length() == DIGITS_OF_MILLISECONDS
                     && DIGITS.matcher(cell.text()).matches();
         }
+    }
+
+    /** Of a column that has only numbers, and a name that suggests days. */
+    boolean areSerialDays() throws Ambiguity {
+        if (onlySerialDays && given.stream().noneMatch(each -> each.pattern().equals(DateSpelling.SERIAL_DAY))) {
+            throw new Ambiguity(
+                    "%s, which may be a number or a spreadsheet's day; give --date-format %s, or --type '%s=long' or double"
+                            .formatted(firstOtherNumber, DateSpelling.SERIAL_DAY, firstOtherNumber.column()));
+        }
+        return onlySerialDays;
     }
 
     long count() {
@@ -96,7 +111,7 @@ final class DatesSeen {
         } else if (thatRead(firstOtherNumber.text(), given).isEmpty()) {
             throw new Ambiguity(
                     firstOtherNumber
-                            + ", a column of dates, and does not show what it counts; give --date-format epoch_millis or epoch_second, or a pattern");
+                            + ", a column of dates, and does not show what it counts; give --date-format epoch_millis, epoch_second or serial_day, or a pattern");
         }
         return chosen;
     }

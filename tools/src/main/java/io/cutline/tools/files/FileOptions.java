@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** What a user can say of a file. None is needed unless {@code load} finds the file ambiguous, and asks for it. */
 final class FileOptions {
@@ -30,8 +31,9 @@ final class FileOptions {
     @Option(
             names = "--delimiter",
             paramLabel = "CHAR",
+            converter = Delimiter.class,
             showDefaultValue = Visibility.NEVER,
-            description = "Reads CSV with this between cells.")
+            description = "Reads CSV with this between cells. Or tab, or space, which stands for one or more.")
     Optional<Character> delimiter = Optional.empty();
 
     @Option(
@@ -50,6 +52,9 @@ final class FileOptions {
 
     @Option(names = "--skip", paramLabel = "N", description = "Lines above the header.")
     int skip;
+
+    @Option(names = "--header", description = "The first line is the header, though it looks like a row.")
+    boolean header;
 
     @Option(
             names = "--columns",
@@ -79,7 +84,7 @@ final class FileOptions {
             converter = DatePattern.class,
             showDefaultValue = Visibility.NEVER,
             description =
-                    "Of days that are not ISO 8601, such as d/M/yyyy. A time may follow. Or epoch_millis, or epoch_second.")
+                    "Of days that are not ISO 8601, such as d/M/yyyy. A time may follow. Or epoch_millis, epoch_second, or a spreadsheet's serial_day.")
     List<DateSpelling> dates = new ArrayList<>();
 
     boolean anyIsGiven() {
@@ -87,6 +92,17 @@ final class FileOptions {
                 || !encoding.equals(StandardCharsets.UTF_8)
                 || Stream.of(delimiter, quotes, backslashes, decimal).anyMatch(Optional::isPresent)
                 || !Stream.of(types.keySet(), columns, nulls, dates).allMatch(Collection::isEmpty);
+    }
+
+    static final class Delimiter implements ITypeConverter<Character> {
+        @Override
+        public Character convert(String name) {
+            String mark = Map.of("space", " ", "tab", "\t").getOrDefault(name, name);
+            if (mark.length() != 1) {
+                throw new TypeConversionException("'" + name + "' is not one character");
+            }
+            return mark.charAt(0);
+        }
     }
 
     static final class DatePattern implements ITypeConverter<DateSpelling> {

@@ -76,6 +76,11 @@ class DataFileTest {
                 arguments("v,w\n\"1,23,456.00\",+5.00\n", "{v=double, w=double} {'v':123456.00,'w':5.00}"),
                 arguments("v,w\n+4930,601 234 567\n", "{v=keyword, w=keyword} {'v':'+4930','w':'601 234 567'}"),
                 arguments("v,2023\na,1\n", "{v=keyword, 2023=long} {'v':'a','2023':1}"),
+                arguments("First Name,City\nAda,Paris\n", "{First Name=keyword, City=keyword} {'First Name':'Ada','City':'Paris'}"),
+                arguments("hull,flag\nAurora,DE\n", "{hull=keyword, flag=keyword} {'hull':'Aurora','flag':'DE'}"),
+                arguments("Job title\nCook\nHead of sales\n", "{Job title=keyword} {'Job title':'Cook'} {'Job title':'Head of sales'}"),
+                arguments("salary,day\n45297,3\n", "{salary=long, day=long} {'salary':45297,'day':3}"),
+                arguments("{\"n\":1,\"to\":{\"v\":2}}", "{n=long, to.v=long} {'n':1,'to':{'v':2}}"),
                 arguments("v\n4 May 2024\n", "{v=date} {'v':'2024-05-04'}"));
     }
 
@@ -104,6 +109,17 @@ class DataFileTest {
                 arguments("n\tv\n1\tC:\\new\n", "line 2", "--no-backslashes", "'v':'C:\\\\new'"),
                 arguments("n,v\n1,\"7\\\" pipe\"\n2,\\N\n", "line: 2", "--backslashes", "'v':'7\\' pipe'} {'n':2}"),
                 arguments("a,1.5\nb,2\n", "line 1 has \"1.5\"", "--columns v,n", "{'v':'a','n':1.5}"),
+                arguments("Ada,Mexico City\nBo,Rome\n", "line 1", "--columns v,w", "{'v':'Ada','w':'Mexico City'}"),
+                arguments("a.example,DE\nb.example,FR\n", "line 1", "--columns v,w", "{'v':'a.example','w':'DE'}"),
+                arguments("x,true\nBo,false\n", "line 1", "--columns v,w", "{'v':'x','w':true}"),
+                arguments("Hull,Yard\nAurora,Kiel\n", "line 1", "--header", "{'Hull':'Aurora','Yard':'Kiel'}"),
+                arguments("v n\na 1\n\"b c\" 2\n", "spaces", "--delimiter space", "{'v':'b c','n':2}"),
+                arguments("v      n\nab     1\nc     22  \n", "spaces", "--delimiter space", "{'v':'c','n':22}"),
+                arguments("full name\nAda Lee\n", "spaces", "--delimiter ,", "{'full name':'Ada Lee'}"),
+                arguments("v,n\nopen,1\nNA,2\n", "line 3 has \"NA\"", "--null NA", "{'n':2}"),
+                arguments("OrderDate\n45297\n45297.5\n", "line 2", "--date-format serial_day",
+                        "{'OrderDate':'2024-01-06'} {'OrderDate':'2024-01-06T12:00:00Z'}"),
+                arguments("paid_on\n45297\n", "line 2", "--type paid_on=long", "{'paid_on':45297}"),
                 arguments("v,7\nb,2\n", "line 1 has \"7\"", "--type 7=long", "{'v':'b','7':2}"),
                 arguments("v\nEUR 12.50\n3.00 Dr\n", "line 2", "--type v=keyword", "{'v':'EUR 12.50'}"),
                 arguments("v\n3\n12 000\n", "line 3", "--type v=keyword", "{'v':'12 000'}"),
@@ -164,6 +180,23 @@ class DataFileTest {
                 .withMessageContaining("line 4 is the total");
         assertThatIOException().isThrownBy(() -> read("v\tw\n\\N\t\\\\N\n", "")).withMessageContaining("as CSV");
         assertThatIOException().isThrownBy(() -> read("PK\3\4", "")).withMessageContaining("workbook");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'v':{'0':'a','1':'b'},'n':{'0':1,'1':2}}",
+                "{'v':{'0':'a','1':'b'}}",
+                "{'x':{'v':'a','n':1},'y':{'v':'b','n':2}}\n\n",
+                "{'v':['a','b'],'n':[1,2]}",
+                "{'columns':['v'],'index':[0,1],'data':[['a'],['b']]}",
+                "{'page':1,'data':[{'v':'a'},{'v':'b'}]}",
+                "{'orders':[{'v':'a'}]}"
+            })
+    void aTableInOneJsonObjectIsNotTakenForOneDocument(String table) {
+        assertThatIOException()
+                .isThrownBy(() -> read(table.replace('\'', '"'), ""))
+                .withMessageContaining("a whole table");
     }
 
     private String readAsDates(String text) throws IOException {
