@@ -54,7 +54,6 @@ With more room its seed, 253988466, took about 205 s with no violation, and that
 
 ## Left open
 
-- `load` cannot tell a header from a first row of text, and does not part cells at spaces. It takes `NA` among unquoted text, serial days and pandas' default JSON as they are.
 - `bin/fuzz sql` stops on one of its seeds, where four calls of `to_regtype` allocate more than its bound.
 - `GROUP BY date_trunc('hour', at)` outside UTC took 228 ms against 101, in one run before a look-up was taken out.
 

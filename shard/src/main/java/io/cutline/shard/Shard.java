@@ -44,6 +44,9 @@ public interface Shard extends AutoCloseable {
 
     Lookup get(String id) throws IOException;
 
+    /** The first tombstones from a sequence number on, in that order. */
+    List<DeletedId> tombstones(long fromSeqNo, int most) throws IOException;
+
     Opened openReader(long seqNo);
 
     sealed interface Opened {

@@ -186,6 +186,29 @@ class BackupTest {
         assertThat(restored.get("/taken").require().fieldNames()).toIterable().containsExactly("successor");
     }
 
+    @Test
+    void aDeleteStillRefusesOlderWritesAfterARestore() throws IOException {
+        rest.put("/pruned", "{\"settings\": {\"number_of_shards\": 2}}").require();
+        rest.bulk(IntStream.range(0, 5_000).mapToObj("""
+                                {"delete": {"_index": "pruned", "_id": "%d", "version": 9, "version_type": "external"}}
+                                """::formatted).collect(Collectors.joining()))
+                .require();
+        rest.put("/pruned/_doc/7?version=10&version_type=external", "{}").require();
+
+        run(cluster, "backup", "pruned").require();
+        assertThat(run(fresh, "restore").require()).contains("pruned: 1 documents");
+
+        RestClient restored = fresh.rest(0);
+        for (int id : List.of(0, 4_998, 4_999)) {
+            assertThat(restored.put("/pruned/_doc/" + id + "?version=8&version_type=external", "{}")
+                            .status())
+                    .isEqualTo(409);
+        }
+        assertThat(restored.get("/pruned/_doc/7").require().get("_version").asLong())
+                .isEqualTo(10);
+        restored.put("/pruned/_doc/0?version=10&version_type=external", "{}").require();
+    }
+
     /** It was taken by ba9da66c, which gave these rows. */
     @Test
     void aBackupOfTheFirstFormatIsRestored() throws IOException {

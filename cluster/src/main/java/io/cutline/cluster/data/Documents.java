@@ -17,6 +17,7 @@ import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
@@ -352,6 +353,13 @@ public final class Documents {
 
     private static CompletableFuture<Void> charge(int bytes, IntConsumer makeRoom) {
         return CompletableFuture.runAsync(() -> makeRoom.accept(bytes), Thread::startVirtualThread);
+    }
+
+    /** The first deletes that a shard remembers, from a sequence number on. */
+    public CompletableFuture<List<DeletedId>> tombstones(IndexInfo index, int shard, long fromSeqNo, int most) {
+        return LeaderCall.start(
+                        context, index, index.groupOf(shard), new Operation.ListTombstones(shard, fromSeqNo, most))
+                .thenApply(result -> ((Result.Tombstones) result).deleted());
     }
 
     /** The number of documents, with every write acknowledged before the call. Each group is counted at its own moment. */

@@ -5,6 +5,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
+import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
@@ -57,6 +58,9 @@ final class GroupCalls {
 
         @Tag(3)
         record GetMapping() implements Operation {}
+
+        @Tag(4)
+        record ListTombstones(int shard, long fromSeqNo, int most) implements Operation {}
     }
 
     sealed interface Reply {
@@ -96,5 +100,8 @@ final class GroupCalls {
         /** In place of a document that the sender has no room for. */
         @Tag(4)
         record TooWide(int bytes) implements Result {}
+
+        @Tag(5)
+        record Tombstones(List<DeletedId> deleted) implements Result {}
     }
 }

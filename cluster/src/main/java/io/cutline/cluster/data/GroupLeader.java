@@ -101,6 +101,8 @@ final class GroupLeader {
             case Operation.Get get -> read(request.term(), get, lastCheck);
             case Operation.GetMapping _ ->
                 reveal(request.term(), new Result.Mapped(machine.mapping())).thenCompose(lastCheck);
+            case Operation.ListTombstones list ->
+                reveal(request.term(), tombstones(list)).thenCompose(lastCheck);
             case Operation.Count _ ->
                 reveal(
                                 request.term(),
@@ -135,6 +137,14 @@ final class GroupLeader {
     private Lookup get(int shard, String id) {
         try {
             return machine.files().shard(shard).get(id);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Result tombstones(Operation.ListTombstones list) {
+        try {
+            return new Result.Tombstones(machine.files().shard(list.shard()).tombstones(list.fromSeqNo(), list.most()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

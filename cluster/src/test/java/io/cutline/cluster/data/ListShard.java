@@ -1,6 +1,7 @@
 package io.cutline.cluster.data;
 
 import io.cutline.core.data.Mapping;
+import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Version;
@@ -62,6 +63,11 @@ final class ListShard implements Shard {
     @Override
     public long count() {
         return ids.size();
+    }
+
+    @Override
+    public List<DeletedId> tombstones(long fromSeqNo, int most) {
+        return List.of();
     }
 
     @Override

@@ -50,7 +50,7 @@ record Conditions(Optional<Write.Expected> expected, Optional<Write.External> ex
         return count(VERSION, version.orElseThrow(() -> ErrorCode.BAD_REQUEST.error("version_type needs a version")));
     }
 
-    private static long count(String name, String text) {
+    static long count(String name, String text) {
         if (!text.matches("\\d{1,19}") || new BigInteger(text).bitLength() >= Long.SIZE) {
             throw ErrorCode.BAD_REQUEST.error(
                     name, " must be a whole number that is not negative, but is [", text, "]");

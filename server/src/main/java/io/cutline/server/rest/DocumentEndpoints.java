@@ -16,6 +16,7 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
@@ -37,6 +38,7 @@ public final class DocumentEndpoints {
     private static final String[] READ_PARAMS = {REFRESH, "realtime", "preference"};
 
     private static final int MAX_GETS = 10_000;
+    private static final int TOMBSTONES_IN_A_PAGE = 2_000;
 
     /** Each may hold a document that nothing has been charged for yet. */
     private static final int GETS_AT_ONCE = 16;
@@ -65,6 +67,7 @@ public final class DocumentEndpoints {
                 writeParams("retry_on_conflict"));
         writers.add("DELETE", "/{index}/_doc/{id}", request -> write(Action.DELETE, request), writeParams());
         router.needing(Right.READ).add("GET", "/{index}/_doc/{id}", this::get, READ_PARAMS);
+        router.needing(Right.READ).add("GET", "/{index}/_tombstones/{shard}", this::tombstones, "from_seq_no");
         router.forAnyUser().add("GET POST", "/_mget", this::getMany, READ_PARAMS);
         router.forAnyUser().add("GET POST", "/{index}/_mget", this::getMany, READ_PARAMS);
         router.forAnyUser().add("GET POST", "/{index}/_count", this::count, "preference");
@@ -112,6 +115,31 @@ public final class DocumentEndpoints {
         IndexInfo index = readable(request, request.segment("index"));
         Lookup lookup = lookUp(request, index, id).join();
         return new Reply.Streamed(lookup instanceof Lookup.Found ? 200 : 404, json -> write(json, index, id, lookup));
+    }
+
+    private Reply tombstones(Request request) {
+        IndexInfo index = readable(request, request.segment("index"));
+        long shard = Conditions.count("the shard", request.segment("shard"));
+        if (shard >= index.settings().shards()) {
+            throw ErrorCode.BAD_REQUEST.error("[", index.name(), "] has no shard ", shard);
+        }
+        long from = Conditions.count("from_seq_no", request.param("from_seq_no").orElse("0"));
+        List<DeletedId> page = documents
+                .tombstones(index, (int) shard, from, TOMBSTONES_IN_A_PAGE)
+                .join();
+        return new Reply.Streamed(200, json -> {
+            json.writeStartObject();
+            json.writeBooleanField("more", page.size() == TOMBSTONES_IN_A_PAGE);
+            json.writeArrayFieldStart("tombstones");
+            for (DeletedId deleted : page) {
+                json.writeStartObject();
+                json.writeStringField("_id", deleted.id());
+                WriteJson.version(json, deleted.version());
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+            json.writeEndObject();
+        });
     }
 
     private IndexInfo readable(Request request, String name) {

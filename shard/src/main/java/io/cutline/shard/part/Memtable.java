@@ -81,6 +81,16 @@ public final class Memtable extends Part {
         return entry >= 0 ? documents[entry] : tombstones.get(~entry);
     }
 
+    /** The first that have not expired, from a sequence number on. Only under the shard's write lock. */
+    public List<Newest.Tombstone> tombstones(long fromSeqNo, long expiredThroughMillis, int most) {
+        return tombstones.stream()
+                .dropWhile(each -> each.version().seqNo() < fromSeqNo)
+                .map(Memtable::unpack)
+                .filter(each -> each.deletedAtMillis() > expiredThroughMillis)
+                .limit(most)
+                .toList();
+    }
+
     private static Newest.Tombstone unpack(Document tombstone) {
         return new Newest.Tombstone(tombstone.version(), tombstone.id(), (Long) tombstone.value(0));
     }

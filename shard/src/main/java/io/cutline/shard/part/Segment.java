@@ -109,6 +109,34 @@ public final class Segment extends Part {
         return needed;
     }
 
+    /** The first that have not expired, from a sequence number on. */
+    public List<Newest.Tombstone> tombstones(long fromSeqNo, long expiredThroughMillis, int most) throws IOException {
+        NumericDocValues seqNo = DocValues.getNumeric(reader, SegmentLayout.SEQ_NO);
+        NumericDocValues deletedAt = DocValues.getNumeric(reader, SegmentLayout.DELETED_AT);
+        int first = rows;
+        while (first < entries()
+                && seqNo.advanceExact(first)
+                && deletedAt.advanceExact(first)
+                && (seqNo.longValue() < fromSeqNo || deletedAt.longValue() <= expiredThroughMillis)) {
+            first++;
+        }
+        var found = new Newest.Tombstone[Math.min(most, entries() - first)];
+        TermsEnum terms = found.length == 0
+                ? TermsEnum.EMPTY
+                : reader.terms(SegmentLayout.ID).iterator();
+        PostingsEnum docs = null;
+        for (BytesRef id = terms.next(); id != null; id = terms.next()) {
+            docs = terms.postings(docs, PostingsEnum.NONE);
+            for (int doc = docs.advance(first); doc < first + found.length; doc = docs.nextDoc()) {
+                found[doc - first] = new Newest.Tombstone(
+                        version(number(SegmentLayout.SEQ_NO, doc), doc),
+                        id.utf8ToString(),
+                        number(SegmentLayout.DELETED_AT, doc));
+            }
+        }
+        return List.of(found);
+    }
+
     @Override
     public int rows() {
         return rows;

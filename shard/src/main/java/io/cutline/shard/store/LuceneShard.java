@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.Turns;
+import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
@@ -128,6 +129,11 @@ final class LuceneShard implements Shard, LiveShard {
     @Override
     public Lookup get(String id) throws IOException {
         return state.get(id);
+    }
+
+    @Override
+    public List<DeletedId> tombstones(long fromSeqNo, int most) throws IOException {
+        return state.tombstones(fromSeqNo, most);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.Turns;
+import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
@@ -121,6 +122,31 @@ final class ShardState {
             case Newest.Row row -> new Lookup.Found(row.version(), row.part().source(row.row(), reads));
             case Newest.Tombstone tombstone -> new Lookup.Deleted(tombstone.version());
         };
+    }
+
+    List<DeletedId> tombstones(long fromSeqNo, int most) throws IOException {
+        View held;
+        long expired;
+        List<Newest.Tombstone> recent = new ArrayList<>();
+        synchronized (this) {
+            requireOpen();
+            held = acquire().orElseThrow();
+            expired = progress.expiredThroughMillis();
+            held.memtables().forEach(each -> recent.addAll(each.tombstones(fromSeqNo, expired, most)));
+        }
+        try {
+            List<Newest.Tombstone> found = new ArrayList<>();
+            for (int i = 0; i < held.segments().size() && found.size() < most; i++) {
+                found.addAll(held.segments().get(i).tombstones(fromSeqNo, expired, most));
+            }
+            found.addAll(recent);
+            return found.stream()
+                    .limit(most)
+                    .map(each -> new DeletedId(each.id(), each.version()))
+                    .toList();
+        } finally {
+            held.release();
+        }
     }
 
     boolean isCurrent(View candidate) {

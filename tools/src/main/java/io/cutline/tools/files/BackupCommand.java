@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -49,10 +51,9 @@ public final class BackupCommand implements Callable<Integer> {
                                 .toList());
             }
             String taken = Instant.now().toString();
-            Map<String, Fingerprint> contents = reader.read(columns, writer::add);
+            Map<String, Fingerprint> contents = copy(described, columns, reader, writer);
             List<Manifest.Index> indices = names.stream()
-                    .map(name -> entry(
-                            name, described.get(name), columns.get(name), writer.widthsOf(name), contents.get(name)))
+                    .map(name -> entry(name, described.get(name), columns.get(name), writer, contents.get(name)))
                     .toList();
             writer.finish(new Manifest(Manifest.FORMAT, taken, reader.cut(), indices));
             indices.forEach(index -> System.out.printf(
@@ -62,11 +63,40 @@ public final class BackupCommand implements Callable<Integer> {
         return 0;
     }
 
+    /** Tombstones are listed before the cut, and again as soon as a row shows that it has been taken. Later they might have expired. */
+    private Map<String, Fingerprint> copy(
+            Map<String, RemoteIndex.Description> described,
+            Map<String, List<String>> columns,
+            CutReader reader,
+            BackupWriter writer)
+            throws IOException, SQLException {
+        Queue<Tombstones> unfinished = new ArrayDeque<>();
+        for (String name : names) {
+            var tombstones = new Tombstones(
+                    new RemoteIndex(options.node().rest(), name),
+                    described.get(name).settings().required("number_of_shards").asInt());
+            tombstones.copyTo(writer);
+            unfinished.add(tombstones);
+        }
+        Map<String, Fingerprint> contents = reader.read(columns, document -> {
+            finish(unfinished, writer);
+            writer.add(document);
+        });
+        finish(unfinished, writer);
+        return contents;
+    }
+
+    private static void finish(Queue<Tombstones> unfinished, BackupWriter writer) throws IOException {
+        while (!unfinished.isEmpty()) {
+            unfinished.remove().copyTo(writer);
+        }
+    }
+
     private Manifest.Index entry(
             String name,
             RemoteIndex.Description before,
             List<String> columns,
-            List<Integer> widths,
+            BackupWriter writer,
             Fingerprint contents) {
         if (!describe(name).settings().path("uuid").equals(before.settings().path("uuid"))) {
             throw new IllegalStateException(name + " was replaced during the backup");
@@ -80,8 +110,9 @@ public final class BackupCommand implements Callable<Integer> {
                 fields,
                 before.mappings(),
                 before.aliases(),
-                widths,
-                contents);
+                writer.widthsOf(name),
+                contents,
+                writer.hasTombstones(name));
     }
 
     private RemoteIndex.Description describe(String name) {

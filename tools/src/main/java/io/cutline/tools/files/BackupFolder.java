@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.zip.GZIPInputStream;
 
 /**
- * A finished backup: {@code manifest.json}, a gzipped {@code _bulk} body for each index and width, and the checksums of
+ * A finished backup: {@code manifest.json}, a gzipped {@code _bulk} body for each index and width, each index's {@link Tombstones}, and the checksums of
  * them all, as {@code sha256sum} writes them.
  */
 record BackupFolder(Path dir) {
@@ -25,9 +25,16 @@ record BackupFolder(Path dir) {
 
     private static final int LONGEST_FILE_NAME = 255;
 
-    /** A name that is too long gives way to its hash, after an underscore, with which no index's name begins. */
     static String fileName(String index, int width) {
-        String ending = "." + width + ".ndjson.gz";
+        return fileName(index, "." + width + ".ndjson.gz");
+    }
+
+    static String tombstonesName(String index) {
+        return fileName(index, ".tombstones.gz");
+    }
+
+    /** A name that is too long gives way to its hash, after an underscore, with which no index's name begins. */
+    private static String fileName(String index, String ending) {
         byte[] name = index.getBytes(StandardCharsets.UTF_8);
         return name.length + ending.length() <= LONGEST_FILE_NAME
                 ? index + ending
@@ -56,6 +63,9 @@ record BackupFolder(Path dir) {
             for (int width : index.widths()) {
                 requireIntact(fileName(index.name(), width), checksums);
             }
+            if (index.hasTombstones()) {
+                requireIntact(tombstonesName(index.name()), checksums);
+            }
         }
         return manifest;
     }
@@ -68,8 +78,12 @@ record BackupFolder(Path dir) {
 
     /** Rows are numbered by document. The sink sees each as it is read. */
     Rows documents(String index, int width, CutReader.Sink sink) throws IOException {
-        InputStream in = new GZIPInputStream(Files.newInputStream(dir.resolve(fileName(index, width))));
-        return new Documents(new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8)), index, width, sink);
+        return new Documents(open(fileName(index, width)), index, width, sink);
+    }
+
+    BufferedReader open(String name) throws IOException {
+        InputStream in = new GZIPInputStream(Files.newInputStream(dir.resolve(name)));
+        return new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8));
     }
 
     private static final class Documents implements Rows {

@@ -43,15 +43,27 @@ final class BackupWriter implements Closeable {
     }
 
     void add(CutReader.Document document) throws IOException {
-        String name = BackupFolder.fileName(document.index(), document.width());
-        if (widths.computeIfAbsent(document.index(), _ -> new TreeSet<>()).add(document.width())) {
-            var gzip = new GZIPOutputStream(Files.newOutputStream(unfinished.resolve(name)), BUFFER_BYTES);
-            files.put(name, new BufferedWriter(new OutputStreamWriter(gzip, StandardCharsets.UTF_8)));
-        }
-        files.get(name)
+        widths.computeIfAbsent(document.index(), _ -> new TreeSet<>()).add(document.width());
+        file(BackupFolder.fileName(document.index(), document.width()))
                 .write("{\"create\":{\"_id\":" + Json.write(document.id())
                         + ",\"version_type\":\"external\",\"version\":"
                         + document.version().orElseThrow() + "}}\n" + document.source() + "\n");
+    }
+
+    void add(String index, Tombstones.Entry tombstone) throws IOException {
+        file(BackupFolder.tombstonesName(index)).write(Json.write(tombstone) + "\n");
+    }
+
+    private Writer file(String name) throws IOException {
+        if (!files.containsKey(name)) {
+            var gzip = new GZIPOutputStream(Files.newOutputStream(unfinished.resolve(name)), BUFFER_BYTES);
+            files.put(name, new BufferedWriter(new OutputStreamWriter(gzip, StandardCharsets.UTF_8)));
+        }
+        return files.get(name);
+    }
+
+    boolean hasTombstones(String index) {
+        return files.containsKey(BackupFolder.tombstonesName(index));
     }
 
     List<Integer> widthsOf(String index) {

@@ -36,7 +36,8 @@ final class ColumnSurvey {
     private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
     /** How databases and spreadsheets write that there is no value. */
-    private static final Set<String> DUMPED_NULLS = Set.of(Backslashes.NULL, "NULL", "null", "(null)", "#N/A", "NaN", "<NA>");
+    private static final Set<String> DUMPED_NULLS =
+            Set.of(Backslashes.NULL, "NULL", "null", "(null)", "#N/A", "NaN", "<NA>");
 
     /** Namibia or North America among other such letters, and R's missing value elsewhere. */
     private static final String NA = "NA";
@@ -115,9 +116,7 @@ final class ColumnSurvey {
 
     /** Whether its name is one that columns often have, or is written as none of its cells is. */
     boolean hasNameOfItsOwn() {
-        return Heading.of(name).isUsual()
-                || YEAR.matcher(name).matches()
-                || (hasCells && !looks.get(lookOf(name)));
+        return Heading.of(name).isUsual() || YEAR.matcher(name).matches() || (hasCells && !looks.get(lookOf(name)));
     }
 
     /** Which kinds of character a text has, as bits. Spaces and most punctuation vary within a column, and do not count. */
@@ -158,7 +157,9 @@ final class ColumnSurvey {
     private String guess(DecimalMark usual, Optional<DecimalMark> ofFile) throws Ambiguity {
         long values = numbers.count() + dates.count();
         if (words == 0 && booleans == 0 && values > 0) {
-            return dates.count() > 0 || (Heading.of(name).suggestsDays() && dates.areSerialDays()) ? "date" : numbers.type(numbers.mark(usual, ofFile));
+            return dates.count() > 0 || (Heading.of(name).suggestsDays() && dates.areSerialDays())
+                    ? "date"
+                    : numbers.type(numbers.mark(usual, ofFile));
         } else if (words == 0 && booleans > 0 && values == 0) {
             return "boolean";
         } else if (firstDumpedNull != null) {

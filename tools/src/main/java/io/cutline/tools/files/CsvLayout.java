@@ -209,7 +209,10 @@ record CsvLayout(
     private List<Integer> firstWidths() throws IOException {
         List<Integer> widths = new ArrayList<>();
         try (CSVParser rows = open()) {
-            rows.stream().filter(row -> !isBlankLine(row)).limit(SAMPLE_ROWS).forEach(row -> widths.add(cellsOf(row).size()));
+            rows.stream()
+                    .filter(row -> !isBlankLine(row))
+                    .limit(SAMPLE_ROWS)
+                    .forEach(row -> widths.add(cellsOf(row).size()));
         } catch (UncheckedIOException e) {
             requireBadQuoting(e);
         }

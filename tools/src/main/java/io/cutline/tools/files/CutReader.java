@@ -13,9 +13,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
@@ -110,6 +112,21 @@ final class CutReader implements AutoCloseable {
             sink.accept(document);
         }
         return contents;
+    }
+
+    /** Those of the ids that are documents now. */
+    Set<String> present(String index, List<String> ids) throws SQLException {
+        try (PreparedStatement statement =
+                connection.prepareStatement("SELECT _id FROM public." + quote(index) + " WHERE _id = ANY(?)")) {
+            statement.setObject(1, ids.toArray(String[]::new));
+            Set<String> found = new HashSet<>();
+            try (ResultSet rows = statement.executeQuery()) {
+                while (rows.next()) {
+                    found.add(rows.getString(1));
+                }
+            }
+            return found;
+        }
     }
 
     private static String unescape(String value) {

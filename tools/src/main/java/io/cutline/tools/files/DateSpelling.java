@@ -75,7 +75,11 @@ record DateSpelling(String pattern, Function<String, Optional<String>> toIso) {
             case "epoch_millis" -> counting(pattern, Instant::ofEpochMilli);
             case "epoch_second" -> counting(pattern, Instant::ofEpochSecond);
             case SERIAL_DAY ->
-                new DateSpelling(pattern, cell -> Optional.of(cell).filter(DAYS.asMatchPredicate()).map(DateSpelling::serialDay));
+                new DateSpelling(
+                        pattern,
+                        cell -> Optional.of(cell)
+                                .filter(DAYS.asMatchPredicate())
+                                .map(DateSpelling::serialDay));
             default -> {
                 Format fullDay = format(pattern, "H", "[ ][XXX][X]['UTC']");
                 Format halfDay = format(pattern, "h", "[ ]a");
@@ -95,7 +99,8 @@ record DateSpelling(String pattern, Function<String, Optional<String>> toIso) {
     /** A spreadsheet saves too few places for anything finer than a second. */
     private static String serialDay(String cell) {
         double days = Double.parseDouble(cell.replace(',', '.'));
-        var time = DAY_ZERO.atStartOfDay().plusSeconds(Math.round(days * Duration.ofDays(1).toSeconds()));
+        var time = DAY_ZERO.atStartOfDay()
+                .plusSeconds(Math.round(days * Duration.ofDays(1).toSeconds()));
         return days == Math.floor(days)
                 ? time.toLocalDate().toString()
                 : time.toInstant(ZoneOffset.UTC).toString();

@@ -155,6 +155,7 @@ final class Importer {
     private boolean settle(Row.Document row, Outcome outcome, int node, Set<Row.Document> inDoubt) {
         switch (outcome) {
             case Outcome.Applied _ -> saved.incrementAndGet();
+            case Outcome.Absent _ when row.isDeleted() -> saved.incrementAndGet();
             case Outcome.Unknown _, Outcome.Absent _ -> {
                 inDoubt.add(row);
                 return false;
@@ -200,15 +201,20 @@ final class Importer {
 
     private String body(List<Row.Document> rows) {
         String verb = onClash == OnClash.REPLACE || onClash == OnClash.REPLACE_OLDER ? "index" : "create";
-        String action = "{\"" + verb + "\":{\"_index\":" + Json.write(index) + ",\"_id\":";
+        String target = "\":{\"_index\":" + Json.write(index) + ",\"_id\":";
         StringBuilder body = new StringBuilder();
         for (Row.Document row : rows) {
-            body.append(action).append(Json.write(row.id()));
+            body.append("{\"")
+                    .append(row.isDeleted() ? "delete" : verb)
+                    .append(target)
+                    .append(Json.write(row.id()));
             row.version()
                     .ifPresent(version -> body.append(",\"version_type\":\"external\",\"version\":")
                             .append(version));
             body.append("}}\n");
-            body.append(row.source()).append('\n');
+            if (!row.isDeleted()) {
+                body.append(row.source()).append('\n');
+            }
         }
         return body.toString();
     }

@@ -7,10 +7,10 @@ import java.util.Map;
 /**
  * What a backup holds.
  *
- * @param cut with each shard's last sequence number, for the record
+ * @param cut with each shard's last sequence number
  */
 record Manifest(int format, String taken, JsonNode cut, List<Index> indices) {
-    static final int FORMAT = 2;
+    static final int FORMAT = 3;
 
     /**
      * @param fields types by name, in the order of the columns
@@ -24,5 +24,6 @@ record Manifest(int format, String taken, JsonNode cut, List<Index> indices) {
             JsonNode mappings,
             JsonNode aliases,
             List<Integer> widths,
-            Fingerprint contents) {}
+            Fingerprint contents,
+            boolean hasTombstones) {}
 }

@@ -105,6 +105,11 @@ record RemoteIndex(RestClient rest, String name) {
                 .map(found -> Json.parseExactly(found.body()).path("_source"));
     }
 
+    JsonNode tombstones(int shard, long fromSeqNo) {
+        return rest.get(path() + "/_tombstones/" + shard + "?from_seq_no=" + fromSeqNo)
+                .require();
+    }
+
     long count() {
         return rest.get(path() + "/_count").require().required("count").asLong();
     }

@@ -12,8 +12,15 @@ sealed interface Row {
      * @param version the one that it has in the index that it is copied from
      */
     record Document(long line, String id, String source, OptionalLong version) implements Row {
+        /** The source of a tombstone. */
+        static final String DELETED = "";
+
         Document(long line, String id, String source) {
             this(line, id, source, OptionalLong.empty());
+        }
+
+        boolean isDeleted() {
+            return source.equals(DELETED);
         }
     }
 

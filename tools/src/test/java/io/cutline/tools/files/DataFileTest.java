@@ -76,9 +76,13 @@ class DataFileTest {
                 arguments("v,w\n\"1,23,456.00\",+5.00\n", "{v=double, w=double} {'v':123456.00,'w':5.00}"),
                 arguments("v,w\n+4930,601 234 567\n", "{v=keyword, w=keyword} {'v':'+4930','w':'601 234 567'}"),
                 arguments("v,2023\na,1\n", "{v=keyword, 2023=long} {'v':'a','2023':1}"),
-                arguments("First Name,City\nAda,Paris\n", "{First Name=keyword, City=keyword} {'First Name':'Ada','City':'Paris'}"),
+                arguments(
+                        "First Name,City\nAda,Paris\n",
+                        "{First Name=keyword, City=keyword} {'First Name':'Ada','City':'Paris'}"),
                 arguments("hull,flag\nAurora,DE\n", "{hull=keyword, flag=keyword} {'hull':'Aurora','flag':'DE'}"),
-                arguments("Job title\nCook\nHead of sales\n", "{Job title=keyword} {'Job title':'Cook'} {'Job title':'Head of sales'}"),
+                arguments(
+                        "Job title\nCook\nHead of sales\n",
+                        "{Job title=keyword} {'Job title':'Cook'} {'Job title':'Head of sales'}"),
                 arguments("salary,day\n45297,3\n", "{salary=long, day=long} {'salary':45297,'day':3}"),
                 arguments("{\"n\":1,\"to\":{\"v\":2}}", "{n=long, to.v=long} {'n':1,'to':{'v':2}}"),
                 arguments("v\n4 May 2024\n", "{v=date} {'v':'2024-05-04'}"));
@@ -117,7 +121,10 @@ class DataFileTest {
                 arguments("v      n\nab     1\nc     22  \n", "spaces", "--delimiter space", "{'v':'c','n':22}"),
                 arguments("full name\nAda Lee\n", "spaces", "--delimiter ,", "{'full name':'Ada Lee'}"),
                 arguments("v,n\nopen,1\nNA,2\n", "line 3 has \"NA\"", "--null NA", "{'n':2}"),
-                arguments("OrderDate\n45297\n45297.5\n", "line 2", "--date-format serial_day",
+                arguments(
+                        "OrderDate\n45297\n45297.5\n",
+                        "line 2",
+                        "--date-format serial_day",
                         "{'OrderDate':'2024-01-06'} {'OrderDate':'2024-01-06T12:00:00Z'}"),
                 arguments("paid_on\n45297\n", "line 2", "--type paid_on=long", "{'paid_on':45297}"),
                 arguments("v,7\nb,2\n", "line 1 has \"7\"", "--type 7=long", "{'v':'b','7':2}"),
