@@ -13,7 +13,7 @@ import org.apache.lucene.util.IOUtils;
 /** A small file that holds one record, with a format version and a checksum. A crash leaves the old record or the new. */
 public final class CheckedFile {
     /** Stands for the whole data folder, logs and segments included: a node reads its identity file before anything else. */
-    public static final int FORMAT_VERSION = 5;
+    public static final int FORMAT_VERSION = 6;
 
     private static final int OLDEST_READABLE = 4;
 
