@@ -1,11 +1,12 @@
 package io.cutline.shard;
 
+import io.cutline.core.data.Column;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.Optional;
 
-/** One change to one document. Sources are the client's JSON, unparsed. */
+/** One change to one document, or to how a shard numbers them. Sources are the client's JSON, unparsed. */
 public sealed interface Write {
     String id();
 
@@ -17,7 +18,7 @@ public sealed interface Write {
             case Update update ->
                 update.upsert().map(upsert -> List.of(update.doc(), upsert)).orElseGet(() -> List.of(update.doc()));
             case UpdateBySpelling update -> update.request().sources();
-            case Delete _ -> List.of();
+            case Delete _, Renumber _ -> List.of();
         };
     }
 
@@ -70,6 +71,20 @@ public sealed interface Write {
             @Added(tag = 1) Optional<External> external) implements Write {
         public Delete(String id, Optional<Expected> expected) {
             this(id, expected, Optional.empty());
+        }
+    }
+
+    /**
+     * Begins an epoch of numbers for a key, in which the rows are sorted by some columns. It takes no sequence number.
+     *
+     * @param replaces the key's newest epoch, or 0 if it has none. Any other is a conflict
+     */
+    @Tag(4)
+    record Renumber(Column key, List<Column> order, long replaces) implements Write {
+        /** It is about no document, so this only names it in messages. */
+        @Override
+        public String id() {
+            return "_renumber";
         }
     }
 

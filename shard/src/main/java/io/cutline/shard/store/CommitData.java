@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.numbering.Epochs;
 import io.cutline.shard.part.MappingHistory;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +29,8 @@ record CommitData(
                 Long.parseLong(data.get("max_seq_no")),
                 Long.parseLong(data.get("documents")),
                 new LogClock(clock, Long.parseLong(data.get("clock_offset"))),
-                expired == null ? clock - Progress.TOMBSTONE_MILLIS : Long.parseLong(expired));
+                expired == null ? clock - Progress.TOMBSTONE_MILLIS : Long.parseLong(expired),
+                Epochs.decode(data.getOrDefault("epochs", "")));
         return new CommitData(
                 progress,
                 Long.parseLong(data.get("floor")),
@@ -56,6 +58,7 @@ record CommitData(
                 Map.entry("clock", Long.toString(progress.clock().millis())),
                 Map.entry("clock_offset", Long.toString(progress.clock().offsetMillis())),
                 Map.entry("expired_through", Long.toString(progress.expiredThroughMillis())),
+                Map.entry("epochs", progress.epochs().encode()),
                 Map.entry("floor", Long.toString(floorSeqNo)),
                 Map.entry("side_table_floor", Long.toString(sideTableFloor)),
                 Map.entry("side_table", sideTable),

@@ -81,6 +81,7 @@ final class EntryApplier {
                 case Write.Update update -> update(update, doc -> Patch.byPath(doc, parser), old);
                 case Write.UpdateBySpelling update -> update(update.request(), Patch::bySpelling, old);
                 case Write.Delete delete -> delete(delete, old);
+                case Write.Renumber renumber -> renumber(renumber);
             };
         } catch (CutlineException refused) {
             return new WriteResult.Failed(refused.code(), shortened(refused.getMessage()));
@@ -91,6 +92,11 @@ final class EntryApplier {
         return reason.codePointCount(0, reason.length()) <= LONGEST_REASON
                 ? reason
                 : reason.substring(0, reason.offsetByCodePoints(0, LONGEST_REASON)) + "...";
+    }
+
+    private WriteResult renumber(Write.Renumber renumber) {
+        progress = progress.with(progress.epochs().after(renumber, progress.maxSeqNo()));
+        return new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
     }
 
     private WriteResult create(Write.Create create, Newest old) {

@@ -1,0 +1,145 @@
+package io.cutline.shard.numbering;
+
+import org.apache.lucene.store.ByteArrayDataInput;
+
+/**
+ * Writes a bitmap as its edges: the places where a bit differs from the one before. A byte holds the gap to the next edge, and
+ * whether another follows at once. So a run takes two bytes, and a lone number or a lone hole one. A chunk with many goes as plain words.
+ */
+final class Edges {
+    private static final int GAPS = 126;
+
+    // Bytes below the first of these are edges.
+    private static final int ADVANCE = 2 * GAPS;
+    private static final int JUMP = ADVANCE + 1;
+    private static final int PLAIN = ADVANCE + 2;
+
+    private static final int CHUNK_WORDS = 64;
+
+    /** From here on plain words are as short, since some edges come in pairs. */
+    private static final int MOST_EDGES_IN_CHUNK = 12 * CHUNK_WORDS;
+
+    /** Takes the words that are not 0, in order. */
+    interface Words {
+        void accept(int block, long keys);
+    }
+
+    private final Words sink;
+    private int block;
+    private long edges;
+
+    /** All ones while within a run. */
+    private long inside;
+
+    private Edges(Words sink) {
+        this.sink = sink;
+    }
+
+    /** The first of the words is that of {@code firstBlock}. */
+    static byte[] encode(long[] bits, int words, int firstBlock) {
+        Bytes out = new Bytes();
+        long[] edges = new long[CHUNK_WORDS];
+        long carry = 0;
+        int last = 0;
+        for (int chunk = 0; chunk <= words; chunk += CHUNK_WORDS) {
+            int own = Math.min(CHUNK_WORDS, words - chunk);
+            long any = carry;
+            for (int i = 0; i < own; i++) {
+                any |= bits[chunk + i];
+            }
+            if (any == 0) {
+                continue;
+            }
+            int count = 0;
+            long busy = 0;
+            for (int i = 0; i < CHUNK_WORDS; i++) {
+                long word = i < own ? bits[chunk + i] : 0;
+                edges[i] = word ^ (word << 1 | carry);
+                carry = word >>> 63;
+                count += Long.bitCount(edges[i]);
+                busy |= (edges[i] | -edges[i]) >>> 63 << i;
+            }
+            if (count > MOST_EDGES_IN_CHUNK) {
+                writePlain(edges, firstBlock + chunk, out);
+                continue;
+            }
+            for (; busy != 0; busy &= busy - 1) {
+                int i = Long.numberOfTrailingZeros(busy);
+                last = writeGaps(edges[i], (firstBlock + chunk + i) << 6, last, out);
+            }
+        }
+        return out.toArray();
+    }
+
+    private static void writePlain(long[] edges, int block, Bytes out) {
+        out.put(PLAIN);
+        out.putCount(block);
+        for (long word : edges) {
+            out.putLong(word);
+        }
+    }
+
+    /** Gives the place of the last edge that has a byte. */
+    private static int writeGaps(long edges, int firstNumber, int lastBefore, Bytes out) {
+        int last = lastBefore;
+        for (long left = edges; left != 0; ) {
+            int bit = Long.numberOfTrailingZeros(left);
+            int pair = (int) (left >>> bit >>> 1) & 1;
+            int gap = firstNumber + bit - last;
+            left &= ~((1L + 2L * pair) << bit);
+            last += gap;
+            if (gap >= 3 * GAPS) {
+                out.put(JUMP);
+                out.putCount(gap / GAPS);
+                gap %= GAPS;
+            }
+            for (; gap >= GAPS; gap -= GAPS) {
+                out.put(ADVANCE);
+            }
+            out.put(2 * gap + pair);
+        }
+        return last;
+    }
+
+    static void decode(byte[] encoded, Words sink) {
+        ByteArrayDataInput in = new ByteArrayDataInput(encoded);
+        Edges set = new Edges(sink);
+        int place = 0;
+        while (!in.eof()) {
+            int token = in.readByte() & 0xFF;
+            if (token < ADVANCE) {
+                place += token >>> 1;
+                set.moveTo(place >>> 6);
+                set.edges |= (1L + 2L * (token & 1)) << place;
+            } else if (token == PLAIN) {
+                for (int word = in.readVInt(), end = word + CHUNK_WORDS; word < end; word++) {
+                    set.moveTo(word);
+                    set.edges = in.readLong();
+                }
+            } else {
+                place += token == ADVANCE ? GAPS : GAPS * in.readVInt();
+            }
+        }
+        set.moveTo(set.block + 1);
+    }
+
+    private void moveTo(int next) {
+        if (next == block) {
+            return;
+        }
+        long keys = edges;
+        for (int shift = 1; shift < Long.SIZE; shift *= 2) {
+            keys ^= keys << shift;
+        }
+        keys ^= inside;
+        inside = keys >> 63;
+        if (keys != 0) {
+            sink.accept(block, keys);
+        }
+        for (int within = block + 1; inside != 0 && within < next; within++) {
+            sink.accept(within, inside);
+        }
+        block = next;
+        edges = 0;
+    }
+}

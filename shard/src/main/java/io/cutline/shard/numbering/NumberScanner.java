@@ -1,0 +1,28 @@
+package io.cutline.shard.numbering;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.ShardReader;
+import java.util.List;
+import java.util.Optional;
+
+/** One scan whose rows are known by the numbers of their keys. Several threads may use it at once. What it gives stays charged. */
+public interface NumberScanner {
+    /** The matching rows. This is also how shards come to have a numbering, and how its order is chosen. */
+    Selection select(List<ShardReader> readers, MemoryAccount memory);
+
+    /**
+     * Which of these numbers have a matching row, and its output columns. Empty if the shard lacks that numbering at the reader's
+     * sequence number.
+     *
+     * @param numbers in any order, and perhaps repeated. Those that the shard had yet to give have no row
+     */
+    Optional<Found> fetch(ShardReader reader, NumberingName name, int[] numbers, MemoryAccount memory);
+
+    /**
+     * @param extent all the numbers that the reader sees. Whoever knows fewer may have left out a number of one of its keys
+     * @param places rising, among the numbers that were asked for
+     * @param rows one for each place
+     */
+    record Found(Extent extent, int[] places, Batch rows) {}
+}

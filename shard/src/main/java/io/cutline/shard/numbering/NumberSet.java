@@ -1,0 +1,81 @@
+package io.cutline.shard.numbering;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Some numbers of one shard, each with a code, as bytes that can be passed on unopened.
+ *
+ * @param extent reaches past the highest number, and as little further as it can
+ * @param size how many numbers it has
+ */
+public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBytes) {
+    /** Takes a set's numbers in rising order. */
+    public interface Sink {
+        /** Bit {@code i} of {@code keys} stands for the number {@code 64 * block + i}. They all have this code, and there is at least one. */
+        void add(int block, long keys, int code);
+    }
+
+    /**
+     * @param numbers rising
+     * @param codes one for each number, and none negative
+     */
+    public static NumberSet of(Extent extent, int[] numbers, int[] codes) {
+        int firstBlock = numbers.length == 0 ? 0 : numbers[0] >>> 6;
+        long[] bits = new long[numbers.length == 0 ? 0 : (numbers[numbers.length - 1] >>> 6) + 1 - firstBlock];
+        for (int number : numbers) {
+            bits[(number >>> 6) - firstBlock] |= 1L << number;
+        }
+        return new NumberSet(
+                extent, numbers.length, Edges.encode(bits, bits.length, firstBlock), CodeRuns.encode(codes, codes.length));
+    }
+
+    public void forEach(Sink sink) {
+        Edges.decode(edgeBytes, new CodeRuns(codeBytes, sink));
+    }
+
+    /** In rising order. */
+    public int[] numbers() {
+        int[] numbers = new int[size];
+        int[] count = {0};
+        Edges.decode(edgeBytes, (block, keys) -> {
+            for (long left = keys; left != 0; left &= left - 1) {
+                numbers[count[0]++] = block << 6 | Long.numberOfTrailingZeros(left);
+            }
+        });
+        return numbers;
+    }
+
+    /** One for each of the {@link #numbers}. */
+    public int[] codes() {
+        int[] codes = new int[size];
+        int[] count = {0};
+        forEach((_, keys, code) -> {
+            int from = count[0];
+            count[0] += Long.bitCount(keys);
+            Arrays.fill(codes, from, count[0], code);
+        });
+        return codes;
+    }
+
+    /** Puts each number in exactly one set of at most {@code most}, which a cap on terms may call for. */
+    public List<NumberSet> split(int most) {
+        if (size <= most) {
+            return List.of(this);
+        }
+        int[] numbers = numbers();
+        int[] codes = codes();
+        List<NumberSet> pieces = new ArrayList<>();
+        for (int from = 0; from < size; from += most) {
+            int to = Math.min(size, from + most);
+            pieces.add(of(extent, Arrays.copyOfRange(numbers, from, to), Arrays.copyOfRange(codes, from, to)));
+        }
+        return pieces;
+    }
+
+    /** About what it takes, in memory or sent. */
+    public long sizeInBytes() {
+        return 64L + edgeBytes.length + codeBytes.length;
+    }
+}

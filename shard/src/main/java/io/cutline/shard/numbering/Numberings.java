@@ -1,0 +1,46 @@
+package io.cutline.shard.numbering;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.Write;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** The numberings of a node's shards. Each answer is empty where this replica lacks what was asked for. Thread-safe. */
+public interface Numberings {
+    /** Whether a column can be a key, or be part of an order. */
+    static boolean canNumber(Column column) {
+        return column.type().storage() != Type.Storage.OBJECT
+                || (column.type() == Type.TEXT && !column.fullText() && !column.equals(Column.SOURCE));
+    }
+
+    /**
+     * @param spec its output need not have the key, which the numbers stand for
+     * @throws io.cutline.core.CutlineException TOO_MANY_TERMS if a list is longer than the index allows
+     */
+    NumberScanner scanner(UUID index, Column key, ScanSpec spec);
+
+    /** All the numbers that a reader sees, in the epoch that a scan would answer in. It asks for a numbering as a scan does. */
+    Optional<Extent> extent(ShardReader reader, Column key);
+
+    /** The same, in a given epoch. */
+    Optional<Extent> extent(ShardReader reader, NumberingName name);
+
+    /** The keys from one number up to another. It stops at the newest number, and at about two megabytes. */
+    Optional<Spelling> spell(Shard shard, NumberingName name, int from, int to);
+
+    /** As {@link #spell}, by the epoch before, and only for the sorted numbers. */
+    Optional<Renumbering> renumbering(Shard shard, NumberingName name, int from, int to);
+
+    /** Puts an entry in a shard's log. It must not block, and may fail. */
+    interface Proposer {
+        CompletableFuture<?> propose(UUID index, int shard, Write.Renumber entry);
+    }
+
+    /** Until this is called, no scan leads to a numbering. */
+    void proposeThrough(Proposer proposer);
+}

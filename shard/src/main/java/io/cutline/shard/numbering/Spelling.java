@@ -1,0 +1,59 @@
+package io.cutline.shard.numbering;
+
+import com.google.common.hash.Hashing;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.data.VectorBuilder;
+import io.cutline.core.expr.value.Values;
+import io.cutline.shard.column.Coding;
+import java.nio.charset.StandardCharsets;
+import org.apache.lucene.util.BitUtil;
+
+/**
+ * The keys of consecutive numbers.
+ *
+ * @param lengths one for each number from {@code from} on, or {@link #NULL}
+ * @param bytes the keys side by side: text as UTF-8, and anything else as its {@linkplain #codeAt code}
+ */
+public record Spelling(NumberingName name, int from, int[] lengths, byte[] bytes) {
+    /** In place of a length, for a row that has no key. */
+    public static final int NULL = -1;
+
+    /** The first number that it does not spell. */
+    public int to() {
+        return from + lengths.length;
+    }
+
+    /** The {@link Coding} of a key that is not text. */
+    public static long codeAt(byte[] bytes, int offset) {
+        return (long) BitUtil.VH_LE_LONG.get(bytes, offset);
+    }
+
+    /** The digest of the same keys and one more. It is stored, and the same on every node. */
+    public static long digestAfter(long digest, byte[] bytes, int offset, int length) {
+        long hash = length == NULL
+                ? 1
+                : Hashing.farmHashFingerprint64()
+                        .hashBytes(bytes, offset, length)
+                        .asLong();
+        return Values.mix(digest) + hash;
+    }
+
+    public Vector toVector(Type type) {
+        VectorBuilder keys = new VectorBuilder(type, lengths.length);
+        int offset = 0;
+        for (int length : lengths) {
+            if (length == NULL) {
+                keys.addNull();
+                continue;
+            }
+            switch (type.storage()) {
+                case LONG -> keys.addLong(codeAt(bytes, offset));
+                case DOUBLE -> keys.addDouble(Coding.toDouble(codeAt(bytes, offset)));
+                case OBJECT -> keys.add(new String(bytes, offset, length, StandardCharsets.UTF_8));
+            }
+            offset += length;
+        }
+        return keys.build();
+    }
+}
