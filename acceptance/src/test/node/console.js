@@ -59,6 +59,22 @@ async function opensWithTheSchemaAndAnExample() {
   await page.fill('#find', '');
 }
 
+async function pinsACut() {
+  const COUNT = 'SELECT count(*) + 100 FROM makers';
+  const extra = `http://${address}/makers/_doc/extra?refresh=wait_for`;
+  await run(COUNT);
+  await see('td', '102');
+  await page.click('#pin');
+  await see('#pin', /Unpin cut \d+$/);
+  await page.request.put(extra, { data: { maker: 'm2' } });
+  await run(`${COUNT} AS pinned`);
+  await see('td', '102');
+  await page.click('#pin');
+  await run(COUNT);
+  await see('td', '103');
+  await page.request.delete(extra);
+}
+
 async function keepsAHistory() {
   await run('SELECT 41');
   await run('SELECT 42');
@@ -189,7 +205,7 @@ async function fitsAThousandNodes() {
 
 try {
   for (const step of [opensWithAStrictPolicy, opensWithTheSchemaAndAnExample, keepsAHistory, completes, marksErrorsInPlace,
-    keepsValuesExact, chartsAndNeverReadsDataAsMarkup, drawsThePlan, cancels, showsAFailover, fitsAThousandNodes]) {
+    keepsValuesExact, chartsAndNeverReadsDataAsMarkup, drawsThePlan, pinsACut, cancels, showsAFailover, fitsAThousandNodes]) {
     console.log(step.name);
     await step();
     assert.deepEqual(faults, []);

@@ -6,6 +6,7 @@ import { Editor } from './editor.js';
 import { example } from './example.js';
 import { History } from './history.js';
 import { ClusterMap } from './map.js';
+import { Pin } from './pin.js';
 import { plan } from './plan.js';
 import { showQueries } from './queries.js';
 import { Schema } from './schema.js';
@@ -18,6 +19,7 @@ const schema = new Schema(name => editor.insert(name));
 const editor = new Editor(schema.columns, () => run(false));
 const history = new History(sql => (editor.text = sql));
 const map = new ClusterMap();
+const pin = new Pin();
 let running = new AbortController();
 let answer;
 let view = table;
@@ -33,7 +35,8 @@ async function run(explain) {
   const started = performance.now();
   try {
     // An answer that was reused ran no plan, and so would have no figures to show.
-    answer = await query({ query: prefix + text, cache: !showsPlan }, signal);
+    answer = await query({ query: prefix + text, cache: !showsPlan, cut: pin.id, explain_cut: true }, signal);
+    pin.offer(answer.cut);
     byId('summary').textContent = summary(performance.now() - started, showsPlan);
     if (showsPlan) byId('result').replaceChildren(plan(answer.rows.flat()));
     else showAs(view);
@@ -50,6 +53,7 @@ function begin() {
   running.abort();
   running = new AbortController();
   byId('result').replaceChildren();
+  pin.offer(null);
   byId('error').hidden = byId('views').hidden = true;
   byId('stop').disabled = false;
   byId('summary').textContent = 'Running…';
@@ -121,4 +125,5 @@ byId('as-chart').onclick = () => showAs(chart);
 byId('csv').onclick = () => downloadCsv(answer);
 poll(watchNode, () => showCut('this node does not answer', false));
 poll(watchSchema);
+setInterval(() => pin.renew(), Pin.RENEW_EVERY_MS);
 poll(watchCluster, () => byId('map').classList.add('stale'));

@@ -273,6 +273,10 @@ final class CutBoard implements Cuts {
         return index.name() + "[" + group.firstShard() + last + "]";
     }
 
+    synchronized CutLease lease(DatedCut dated) {
+        return new Lease(dated);
+    }
+
     /** The cuts that a query may still be given, oldest first. */
     synchronized List<DatedCut> onOffer() {
         return List.copyOf(cuts.values());

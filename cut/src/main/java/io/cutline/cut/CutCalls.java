@@ -78,6 +78,10 @@ final class CutCalls {
     /** {@code before} was read on the receiver's own clock before the cut's instant, and dates the cut there. */
     record Publication(Cut cut, Reading before, List<String> below) {}
 
-    /** By index, the oldest numbers that are still needed. The receiver passes them on for {@code hops} more hops. */
-    record Retain(String purpose, Map<UUID, Cut.Numbers> indices, int hops) {}
+    /** By index, the oldest numbers that are still needed. The receiver passes them on for {@code hops} more hops, with the ids of the cuts that need them. */
+    record Retain(
+            String purpose,
+            Map<UUID, Cut.Numbers> indices,
+            int hops,
+            @Added(tag = 0, skippable = true) List<Long> cutIds) {}
 }

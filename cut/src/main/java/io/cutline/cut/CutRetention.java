@@ -8,6 +8,7 @@ import io.cutline.net.relay.Tree;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,15 +44,23 @@ final class CutRetention {
     private final KeptHistory history;
     private final CutBoard board;
     private final Tree tree;
+    private final RecentCuts recent;
     private final Map<String, Heard> heard = new HashMap<>();
 
     CutRetention(
-            Transport transport, Scheduler scheduler, Catalog catalog, LocalShards shards, CutBoard board, Tree tree) {
+            Transport transport,
+            Scheduler scheduler,
+            Catalog catalog,
+            LocalShards shards,
+            CutBoard board,
+            RecentCuts recent,
+            Tree tree) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.catalog = catalog;
         this.history = new KeptHistory(catalog, shards);
         this.board = board;
+        this.recent = recent;
         this.tree = tree;
     }
 
@@ -61,23 +70,43 @@ final class CutRetention {
         // a leader is slow to apply an entry.
         List<DatedCut> onOffer = board.onOffer();
         history.need(oldestNumbers(onOffer.stream()));
-        hold("queries", oldestNumbers(board.inUse().stream().filter(this::isOld)));
+        recent.need(idsOf(onOffer));
+        List<DatedCut> held = Stream.concat(board.inUse().stream(), recent.step().stream())
+                .filter(this::isOld)
+                .sorted(Comparator.comparingLong(dated -> dated.cut().id()))
+                .toList();
+        hold("queries", oldestNumbers(held.stream()), idsOf(held));
         history.step(outOfTouch(onOffer));
         heard.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() > PASS_ON_FOR_NANOS);
         Map<Integer, Map<UUID, Cut.Numbers>> byHops = new TreeMap<>();
         heard.values()
                 .forEach(old ->
                         byHops.merge(old.retain().hops() - 1, old.retain().indices(), Cut::older));
-        byHops.forEach((hops, indices) -> tell(grid(), new CutCalls.Retain("others", indices, hops)));
+        byHops.forEach(
+                (hops, indices) -> tell(grid(), new CutCalls.Retain("others", indices, hops, idsHeardWith(hops + 1))));
+    }
+
+    private List<Long> idsHeardWith(int hops) {
+        return heard.values().stream()
+                .map(Heard::retain)
+                .filter(retain -> retain.hops() == hops)
+                .flatMap(retain -> retain.cutIds().stream())
+                .distinct()
+                .toList();
+    }
+
+    private static List<Long> idsOf(List<DatedCut> cuts) {
+        return cuts.stream().map(dated -> dated.cut().id()).distinct().toList();
     }
 
     /** Leases these numbers on every replica, for some seconds. */
-    void hold(String purpose, Map<UUID, Cut.Numbers> indices) {
+    void hold(String purpose, Map<UUID, Cut.Numbers> indices, List<Long> cutIds) {
         if (!indices.isEmpty()) {
+            recent.need(cutIds);
             history.need(indices);
             Grid grid = grid();
             // One hop more than the shortest path needs, since that may be the only one and be broken.
-            tell(grid, new CutCalls.Retain(purpose, indices, grid.diameter() == 1 ? 0 : grid.diameter()));
+            tell(grid, new CutCalls.Retain(purpose, indices, grid.diameter() == 1 ? 0 : grid.diameter(), cutIds));
         }
     }
 
@@ -92,6 +121,7 @@ final class CutRetention {
     void hear(String from, CutCalls.Retain retain) {
         String holder = retain.purpose() + " by way of " + from + ", " + retain.hops();
         history.need(retain.indices());
+        recent.need(retain.cutIds());
         if (retain.hops() > 0) {
             heard.put(holder, new Heard(retain, scheduler.nanoTime()));
         }

@@ -39,6 +39,7 @@ public final class CutService implements Cuts {
     private final MetadataBlob metadataBlob;
     private final Timelines timelines;
     private final CutBoard board;
+    private final RecentCuts recent;
     private final CutRetention retention;
     private final Branches branches;
     private final Arrivals arrivals;
@@ -75,7 +76,8 @@ public final class CutService implements Cuts {
         this.metadataBlob = metadataBlob;
         this.timelines = timelines;
         this.board = new CutBoard(scheduler, catalog);
-        this.retention = new CutRetention(transport, scheduler, catalog, shards, board, tree);
+        this.recent = new RecentCuts(transport, scheduler, catalog, board, tree);
+        this.retention = new CutRetention(transport, scheduler, catalog, shards, board, recent, tree);
         this.branches = new Branches(transport, scheduler, health, catalog, tree, this::relay);
         this.arrivals = new Arrivals(transport, scheduler, catalog, board, tree);
         this.checkedShards = new CheckedShards(shards, catalog, board);
@@ -106,6 +108,7 @@ public final class CutService implements Cuts {
                             new DatedCut(published.cut(), published.before().nanos());
                     checkedShards.note(dated);
                     branches.publish(published.below(), dated.cut(), dated.beforeNanos());
+                    recent.add(dated);
                     board.add(dated);
                 });
             }
@@ -117,6 +120,7 @@ public final class CutService implements Cuts {
         });
 
         arrivals.serve();
+        recent.serve();
         scheduler.repeat(Assembler.TICK, this::tick);
         scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
         scheduler.repeat(CheckedShards.REVIEW_EVERY, checkedShards::review);
@@ -129,7 +133,7 @@ public final class CutService implements Cuts {
 
     /** Keeps these numbers readable on every replica for some seconds. */
     public void keep(Map<UUID, Cut.Numbers> numbers) {
-        scheduler.execute(() -> retention.hold("caches", numbers));
+        scheduler.execute(() -> retention.hold("caches", numbers, List.of()));
     }
 
     private void tick() {
@@ -183,6 +187,11 @@ public final class CutService implements Cuts {
     @Override
     public CompletableFuture<CutLease> acquire(Wanted wanted) {
         return board.acquire(wanted);
+    }
+
+    @Override
+    public CompletableFuture<CutLease> recall(long id) {
+        return recent.recall(id);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
@@ -53,4 +54,9 @@ public interface Cuts {
      * at fault once waiting is no longer reasonable. Cancel the future to stop waiting.
      */
     CompletableFuture<CutLease> acquire(Wanted wanted);
+
+    /** Exactly the cut with this id, if an answer on any node has named it in the last 30 s. It may fail with CUT_DOES_NOT_COVER otherwise. */
+    default CompletableFuture<CutLease> recall(long id) {
+        return CompletableFuture.failedFuture(ErrorCode.CUT_DOES_NOT_COVER.error("cut ", id, " is not kept"));
+    }
 }

@@ -23,8 +23,11 @@ import java.util.stream.Stream;
  * <p>Time is counted in steps of about a second, so nothing runs out while this node is itself paused.
  */
 final class KeptHistory {
-    /** Longer than it takes a cut to be leased, and its holder then to be listed as down, with a failover in between. */
-    static final int RECENT_STEPS = 20;
+    /** An answer's cut is up to 4 s old and not leased, may be asked for 30 s later, and is leased some steps after that. */
+    static final int RECENT_STEPS = 40;
+
+    /** Longer than it takes a node that is back to lease its cuts again, with a failover in between. */
+    private static final int RETURN_STEPS = 20;
 
     /** As long as a transaction holds its cut. */
     static final int PRECAUTION_STEPS = 600;
@@ -49,7 +52,7 @@ final class KeptHistory {
         /** Those who are back get time to say what they still hold. */
         void step(Set<String> away) {
             awaited.retainAll(away);
-            stepsLeft = Math.min(stepsLeft - 1, awaited.isEmpty() ? RECENT_STEPS : PRECAUTION_STEPS);
+            stepsLeft = Math.min(stepsLeft - 1, awaited.isEmpty() ? RETURN_STEPS : PRECAUTION_STEPS);
         }
     }
 

@@ -89,7 +89,7 @@ class CutRetentionTest {
     @Test
     void aYoungCutIsKeptHoweverOldItsNumbersAndForAWhileAfterTheNext() {
         lease.close();
-        assertKeptFor(10);
+        assertKeptFor(30);
         assertDroppedAfter(20);
     }
 
@@ -107,7 +107,7 @@ class CutRetentionTest {
         world.sim.network().heal();
         assertKeptFor(60);
         lease.close();
-        assertDroppedAfter(25);
+        assertDroppedAfter(45);
     }
 
     @Test
@@ -126,7 +126,7 @@ class CutRetentionTest {
         world.node(HOLDER).resume();
         assertKeptFor(60);
         lease.close();
-        assertDroppedAfter(25);
+        assertDroppedAfter(45);
     }
 
     @Test

@@ -124,6 +124,13 @@ public final class FakeSessions implements Sessions {
         }
 
         @Override
+        public Iterator<Result> executeTogether(List<Call> queries) {
+            return queries.stream()
+                    .map(query -> execute(query.statement(), query.values()))
+                    .iterator();
+        }
+
+        @Override
         public void remember(String name, Prepared statement) {
             statements.put(name, statement);
         }

@@ -2,7 +2,10 @@ package io.cutline.sql;
 
 import io.cutline.cut.Cut;
 import io.cutline.net.state.IndexInfo;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The cut that a statement read, as clients are told of it.
@@ -11,6 +14,13 @@ import java.util.List;
  * @param indices every index that the statement names
  */
 public record CutReport(Cut cut, long ageMillis, List<IndexInfo> indices) {
+    /** The report for two statements that read the same cut. */
+    public CutReport with(CutReport other) {
+        Map<String, IndexInfo> both = new LinkedHashMap<>();
+        Stream.concat(indices.stream(), other.indices.stream()).forEach(index -> both.put(index.name(), index));
+        return new CutReport(cut, Math.min(ageMillis, other.ageMillis), List.copyOf(both.values()));
+    }
+
     /** The CUT of the public interface. Index names hold nothing that JSON would escape. */
     public String toJson(boolean withSeqNos) {
         StringBuilder json = new StringBuilder(withSeqNos ? 4096 : 64);

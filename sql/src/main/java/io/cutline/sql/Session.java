@@ -47,6 +47,15 @@ public interface Session extends AutoCloseable {
     /** Starts a statement, with a value for each parameter: null, or boxed as its {@link Type} describes. */
     Result execute(Prepared statement, List<Object> values);
 
+    /** A statement, and the values to {@link #execute} it with. */
+    record Call(Prepared statement, List<Object> values) {}
+
+    /**
+     * Runs queries side by side, at one cut and with one {@code now()}. Close each result before asking for the next. The session must
+     * be idle, each call must have a statement of its own, and afterwards the session can only be closed.
+     */
+    Iterator<Result> executeTogether(List<Call> queries);
+
     /** Keeps a statement until {@link #forget} or DEALLOCATE. Only the empty name may be given twice. */
     void remember(String name, Prepared statement);
 

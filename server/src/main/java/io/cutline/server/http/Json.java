@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** The one configuration of Jackson. It is strict, since guessing at a client's meaning could give a wrong answer. */
@@ -43,6 +44,15 @@ public final class Json {
             return object();
         }
         throw ErrorCode.BAD_REQUEST.error(name, " must be a JSON object");
+    }
+
+    /** An escape can spell half a surrogate pair, which would reach other nodes as a question mark, and match one. */
+    public static String text(JsonNode value) {
+        String text = value.asText();
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+            throw ErrorCode.INVALID_ENCODING.error("a string holds half of a surrogate pair");
+        }
+        return text;
     }
 
     /** Refuses keys that would otherwise be ignored in silence. */

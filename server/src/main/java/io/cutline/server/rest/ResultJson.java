@@ -13,6 +13,7 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.exec.Execution;
+import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,26 @@ final class ResultJson {
 
     static void write(JsonGenerator json, Result result, Zone zone, boolean withSeqNos) throws IOException {
         json.writeStartObject();
+        table(json, result, zone);
+        cut(json, result.cut(), withSeqNos);
+        stats(json, result.stats());
+        json.writeEndObject();
+    }
+
+    /** For one of several results that share a cut. */
+    static void writeWithoutCut(JsonGenerator json, Result result, Zone zone) throws IOException {
+        json.writeStartObject();
+        table(json, result, zone);
+        stats(json, result.stats());
+        json.writeEndObject();
+    }
+
+    static void cut(JsonGenerator json, Optional<CutReport> cut, boolean withSeqNos) throws IOException {
+        json.writeFieldName("cut");
+        json.writeRawValue(cut.map(report -> report.toJson(withSeqNos)).orElse("null"));
+    }
+
+    private static void table(JsonGenerator json, Result result, Zone zone) throws IOException {
         json.writeArrayFieldStart("columns");
         for (Column column : result.columns().orElse(List.of())) {
             json.writeStartObject();
@@ -45,10 +66,6 @@ final class ResultJson {
             rows(json, batch.get(), zone, result::checkpoint);
         }
         json.writeEndArray();
-        json.writeFieldName("cut");
-        json.writeRawValue(result.cut().map(cut -> cut.toJson(withSeqNos)).orElse("null"));
-        stats(json, result.stats());
-        json.writeEndObject();
     }
 
     private static void rows(JsonGenerator json, Batch batch, Zone zone, Runnable checkpoint) throws IOException {

@@ -3,6 +3,7 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.DigitCount;
@@ -11,38 +12,29 @@ import io.cutline.server.http.DetailedError;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
+import io.cutline.server.http.RequestSession;
 import io.cutline.server.http.Router;
 import io.cutline.sql.CopyResult;
 import io.cutline.sql.CursorCommand;
+import io.cutline.sql.CutReport;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.parse.SqlException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** {@code POST /_sql}. Each request is a session of one statement, whose cut is no older than its connection's last. */
+/** {@code POST /_sql}. It takes one statement, or several queries that read one cut. */
 public final class SqlEndpoint {
-    /** The keys of the body that are settings, and those settings' names. */
-    private static final List<Map.Entry<String, String>> SETTINGS = List.of(
-            Map.entry("min_cut", "cutline.min_cut"),
-            Map.entry("freshness", "cutline.freshness"),
-            Map.entry("max_staleness", "cutline.max_staleness"),
-            Map.entry("max_queue_wait", "cutline.max_queue_wait"),
-            Map.entry("cache", "cutline.cache"),
-            Map.entry("time_zone", "TimeZone"),
-            Map.entry("statement_timeout", "statement_timeout"));
+    private static final String[] KEYS = RequestSession.optionsAnd("query", "params", "queries", "explain_cut");
 
-    private static final String[] KEYS = Stream.concat(
-                    Stream.of("query", "params", "explain_cut"),
-                    SETTINGS.stream().map(Map.Entry::getKey))
-            .toArray(String[]::new);
+    private static final int MAX_QUERIES = 100;
 
     /** As bytes, and as strings. */
     private static final long COPIES_OF_A_BODY = 3;
@@ -62,99 +54,152 @@ public final class SqlEndpoint {
     private Reply query(Request request) {
         ObjectNode body = request.json();
         Json.allowOnly(body, "a query", KEYS);
-        if (!body.path("query").isTextual()) {
+        for (String key : KEYS) {
+            if (!key.equals("params")
+                    && !key.equals("queries")
+                    && body.path(key).isContainerNode()) {
+                throw ErrorCode.BAD_REQUEST.error('"', key, "\" takes a single value, not an object or an array");
+            }
+        }
+        List<JsonNode> queries = body.has("queries") ? several(body) : List.of(body);
+        queries.forEach(SqlEndpoint::check);
+        // explain_cut gains each shard's sequence number, by which an answer can be checked. It is off because that
+        // adds a number for every shard to each reply, a cost that was not measured. Ask for it to replay an answer.
+        // See journal/benchmark.md.
+        boolean withSeqNos = body.path("explain_cut").asBoolean();
+        long parameterBytes = BYTES_PER_PARAMETER
+                * queries.stream()
+                        .mapToLong(query -> query.path("params").size())
+                        .sum();
+        return new Reply.Streamed(200, json -> {
+            try (RequestSession own = new RequestSession(sessions, request)) {
+                own.takeOverBody(COPIES_OF_A_BODY * request.body().length + parameterBytes);
+                own.configure(key -> Optional.of(body.path(key))
+                        .filter(_ -> body.hasNonNull(key))
+                        .map(JsonNode::asText));
+                if (body.has("queries")) {
+                    runTogether(own, queries, withSeqNos, json);
+                } else {
+                    runAlone(own, body, withSeqNos, json);
+                }
+            }
+        });
+    }
+
+    private static List<JsonNode> several(ObjectNode body) {
+        JsonNode queries = body.get("queries");
+        if (body.has("query") || body.has("params")) {
+            throw ErrorCode.BAD_REQUEST.error("with \"queries\", each \"query\" and its \"params\" go inside that");
+        } else if (!queries.isArray() || queries.isEmpty() || queries.size() > MAX_QUERIES) {
+            throw ErrorCode.BAD_REQUEST.error("\"queries\" must be an array of 1 to ", MAX_QUERIES, " queries");
+        }
+        String name = "each of \"queries\"";
+        queries.forEach(query -> Json.allowOnly(Json.asObject(query, name), name, "query", "params"));
+        return queries.valueStream().toList();
+    }
+
+    private static void check(JsonNode query) {
+        if (!query.path("query").isTextual()) {
             throw ErrorCode.BAD_REQUEST.error("the body needs a \"query\", which is a string of SQL");
         }
-        if (body.hasNonNull("params") && !body.get("params").isArray()) {
+        if (query.hasNonNull("params") && !query.get("params").isArray()) {
             throw ErrorCode.BAD_REQUEST.error("\"params\" must be an array");
         }
-        if (body.path("params")
+        if (query.path("params")
                 .valueStream()
                 .anyMatch(param -> param.isObject() || param.valueStream().anyMatch(JsonNode::isContainerNode))) {
             throw ErrorCode.BAD_REQUEST.error(
                     "a parameter must be a string, a number, a boolean, null, or an array of those");
         }
-        for (String key : KEYS) {
-            if (!key.equals("params") && body.path(key).isContainerNode()) {
-                throw ErrorCode.BAD_REQUEST.error('"', key, "\" takes a single value, not an object or an array");
-            }
-        }
-        return new Reply.Streamed(200, json -> {
-            try (Session session = sessions.open(Map.of("user", request.caller().name()), request.caller())) {
-                request.client().whenGone(session::cancel);
-                session.advanceTo(request.client().leastCut());
-                try {
-                    long bodyBytes = moveCharge(request, body, session);
-                    run(session, body, bodyBytes, json);
-                } finally {
-                    // An error, too, can tell the client what a cut holds.
-                    request.client().advanceTo(session.leastCut());
+    }
+
+    private static void runAlone(RequestSession own, JsonNode query, boolean withSeqNos, JsonGenerator json)
+            throws IOException {
+        try {
+            Session.Call call = prepare(own, query, new DigitCount());
+            try (Result result = own.session().execute(call.statement(), call.values())) {
+                if (result instanceof CopyResult) {
+                    throw ErrorCode.UNSUPPORTED.error("COPY needs the PostgreSQL protocol; here, send the query alone");
                 }
-            } catch (SqlException e) {
-                ObjectNode details = Json.object()
-                        .put("position", e.position(body.get("query").asText()));
-                e.hint().ifPresent(hint -> details.put("hint", hint));
-                throw new DetailedError(e, details);
-            } finally {
-                request.client().whenGone(() -> {});
+                if (result instanceof CursorCommand) {
+                    throw ErrorCode.UNSUPPORTED.error(
+                            "cursors need the PostgreSQL protocol; here, send the query alone");
+                }
+                ResultJson.write(json, result, own.session().timeZone(), withSeqNos);
             }
-        });
+        } catch (SqlException e) {
+            throw new DetailedError(e, detailsOf(e, query));
+        }
     }
 
-    /** A query runs for as long as its client likes, and must not keep writes out meanwhile by filling the memory for requests. */
-    private static long moveCharge(Request request, ObjectNode body, Session session) {
-        long bytes = COPIES_OF_A_BODY * request.body().length
-                + BYTES_PER_PARAMETER * body.path("params").size();
-        session.chargeParameters(bytes);
-        request.memory().close();
-        return bytes;
-    }
-
-    private static void run(Session session, ObjectNode body, long bodyBytes, JsonGenerator json) throws IOException {
-        for (var setting : SETTINGS) {
-            if (body.hasNonNull(setting.getKey())) {
-                session.set(setting.getValue(), body.get(setting.getKey()).asText());
+    private static void runTogether(RequestSession own, List<JsonNode> queries, boolean withSeqNos, JsonGenerator json)
+            throws IOException {
+        DigitCount digits = new DigitCount();
+        List<Session.Call> calls = new ArrayList<>();
+        for (int i = 0; i < queries.size(); i++) {
+            try {
+                calls.add(prepare(own, queries.get(i), digits));
+                // A name keeps it charged while the next is read.
+                own.session().remember("query " + i, calls.getLast().statement());
+            } catch (CutlineException e) {
+                throw blame(e, queries, i);
             }
         }
-        List<JsonNode> params = body.path("params").valueStream().toList();
+        Iterator<Result> results = own.session().executeTogether(calls);
+        List<CutReport> cuts = new ArrayList<>();
+        json.writeStartObject();
+        json.writeArrayFieldStart("results");
+        for (int i = 0; i < queries.size(); i++) {
+            try (Result result = results.next()) {
+                ResultJson.writeWithoutCut(json, result, own.session().timeZone());
+                result.cut().ifPresent(cuts::add);
+            } catch (CutlineException e) {
+                throw blame(e, queries, i);
+            }
+        }
+        json.writeEndArray();
+        ResultJson.cut(json, cuts.stream().reduce(CutReport::with), withSeqNos);
+        json.writeEndObject();
+    }
+
+    private static DetailedError blame(CutlineException failure, List<JsonNode> queries, int place) {
+        return new DetailedError(failure, detailsOf(failure, queries.get(place)).put("query", place));
+    }
+
+    private static ObjectNode detailsOf(CutlineException failure, JsonNode query) {
+        ObjectNode details = Json.object();
+        if (failure instanceof SqlException located) {
+            details.put("position", located.position(query.get("query").asText()));
+            located.hint().ifPresent(hint -> details.put("hint", hint));
+        }
+        return details;
+    }
+
+    private static Session.Call prepare(RequestSession own, JsonNode query, DigitCount digits) {
+        Session session = own.session();
+        List<JsonNode> params = query.path("params").valueStream().toList();
         Prepared statement = session.prepareUndescribed(
-                text(body.get("query")),
+                text(query.get("query")),
                 params.stream().map(SqlEndpoint::literalType).toList());
         List<Type> types = statement.parameterTypes();
         if (types.size() != params.size()) {
             throw ErrorCode.BAD_REQUEST.error(
                     "the query takes ", types.size(), " parameters, but ", params.size(), " were given");
         }
-        session.chargeParameters(bodyBytes
-                + IntStream.range(0, params.size())
-                        .filter(i -> types.get(i).isArray())
-                        .mapToLong(i -> DigitCount.bytesToRead(
-                                types.get(i), text(params.get(i)).length()))
-                        .sum());
-        DigitCount digits = new DigitCount();
+        own.charge(IntStream.range(0, params.size())
+                .filter(i -> types.get(i).isArray())
+                .mapToLong(i ->
+                        DigitCount.bytesToRead(types.get(i), text(params.get(i)).length()))
+                .sum());
         List<Object> values = IntStream.range(0, params.size())
                 .mapToObj(i -> params.get(i).isNull()
                         ? null
                         : TextFormat.parse(types.get(i), text(params.get(i)), session.timeZone()))
                 .map(digits::add)
                 .toList();
-        try (Result result = session.execute(statement, values)) {
-            if (result instanceof CopyResult) {
-                throw ErrorCode.UNSUPPORTED.error("COPY needs the PostgreSQL protocol; here, send the query alone");
-            }
-            if (result instanceof CursorCommand) {
-                throw ErrorCode.UNSUPPORTED.error("cursors need the PostgreSQL protocol; here, send the query alone");
-            }
-            // explain_cut gains each shard's sequence number, by which an answer can be checked. It is off because that
-            // adds a number for every shard to each reply, a cost that was not measured. Ask for it to replay an
-            // answer.
-            // See journal/benchmark.md.
-            ResultJson.write(
-                    json, result, session.timeZone(), body.path("explain_cut").asBoolean());
-        }
+        return new Session.Call(statement, values);
     }
 
-    /** An escape can spell half a surrogate pair, which would reach other nodes as a question mark, and match one. */
     private static String text(JsonNode value) {
         if (value.isArray()) {
             return value.valueStream()
@@ -163,11 +208,7 @@ public final class SqlEndpoint {
                             : '"' + text(item).replace("\\", "\\\\").replace("\"", "\\\"") + '"')
                     .collect(Collectors.joining(",", "{", "}"));
         }
-        String text = value.asText();
-        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
-            throw ErrorCode.INVALID_ENCODING.error("a string holds half of a surrogate pair");
-        }
-        return text;
+        return Json.text(value);
     }
 
     /** A parameter is typed as a literal would be, so a string, a null or an array takes its type from where it stands. */

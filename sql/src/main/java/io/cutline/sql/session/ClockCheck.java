@@ -15,10 +15,10 @@ final class ClockCheck {
     private OtherClocks.Check check;
     private boolean vouched;
 
-    ClockCheck(Cuts cuts, PreparedQuery query, CancellationToken watch) {
+    ClockCheck(Cuts cuts, boolean takesCut, CancellationToken watch) {
         this.cuts = cuts;
         this.watch = watch;
-        vouched = query.planned().compiled().indices().isEmpty();
+        vouched = !takesCut;
         check = vouched ? OtherClocks.Check.NONE : cuts.checkClock();
     }
 

@@ -8,12 +8,13 @@ import io.cutline.cut.Cuts;
 import io.cutline.net.state.IndexInfo;
 import java.time.Duration;
 
-/** The cut of a REPEATABLE READ transaction. Its lease ends when the transaction and its statements have all let go. */
+/** The cut of a REPEATABLE READ transaction, or one that was asked for by its id. Its lease ends when its holder and the statements have all let go. */
 final class HeldCut implements AutoCloseable {
     private static final Duration LIFETIME = Duration.ofMinutes(10);
 
     private final CutLease lease;
     private final Scheduler.Timer expiry;
+    private final String whose;
 
     /** The id that the cut was given for. After a loss of metadata, that can be above its own. */
     private final long leastId;
@@ -21,10 +22,16 @@ final class HeldCut implements AutoCloseable {
     private boolean held = true;
     private int statements;
 
-    HeldCut(CutLease lease, long leastId, Scheduler scheduler) {
+    /** @param whose what an error calls it, before its id */
+    HeldCut(CutLease lease, long leastId, String whose, Scheduler scheduler) {
+        this.whose = whose;
         this.lease = lease;
         this.leastId = leastId;
         this.expiry = scheduler.schedule(LIFETIME, this::letGo);
+    }
+
+    long id() {
+        return lease.cut().id();
     }
 
     synchronized Snapshot read(Cuts.Wanted wanted) {
@@ -33,15 +40,13 @@ final class HeldCut implements AutoCloseable {
             throw ErrorCode.CUT_DOES_NOT_COVER.error(
                     "a transaction holds its cut for ", LIFETIME.toMinutes(), " minutes, and those have passed");
         } else if (cut.id() < wanted.leastId() && wanted.leastId() != leastId) {
-            throw ErrorCode.CUT_DOES_NOT_COVER.error(
-                    "the transaction's cut ", cut.id(), " is older than cutline.min_cut");
+            throw ErrorCode.CUT_DOES_NOT_COVER.error(whose, cut.id(), " is older than cutline.min_cut");
         } else if (cut.metadataVersion() < wanted.leastVersion()) {
-            throw ErrorCode.CUT_DOES_NOT_COVER.error("an alias has changed since the transaction's cut ", cut.id());
+            throw ErrorCode.CUT_DOES_NOT_COVER.error("an alias has changed since ", whose, cut.id());
         }
         for (IndexInfo index : wanted.indices()) {
             if (!cut.covers(index)) {
-                throw ErrorCode.CUT_DOES_NOT_COVER.error(
-                        "the transaction's cut ", cut.id(), " does not cover index ", index.name());
+                throw ErrorCode.CUT_DOES_NOT_COVER.error(whose, cut.id(), " does not cover index ", index.name());
             }
         }
         statements++;

@@ -24,6 +24,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,6 +42,7 @@ final class Queries implements QueryResult.Owner {
     private final Transaction transaction;
     private final Set<QueryResult> open = new HashSet<>();
     private volatile CancellationToken active;
+    private volatile boolean abandoned;
 
     Queries(SqlService.Host host, Settings settings, Transaction transaction) {
         this.host = host;
@@ -62,7 +64,44 @@ final class Queries implements QueryResult.Owner {
                 timeout.isZero() ? timeout : left,
                 host.caller().limit(Limit.Resource.STATEMENT_TIMEOUT),
                 spent);
+        if (abandoned) {
+            cancel();
+        }
         return active;
+    }
+
+    /** From any thread. Cancels the statement in hand and every later one. */
+    void abandon() {
+        abandoned = true;
+        cancel();
+    }
+
+    /** Has the transaction, which must be one that holds its cut, take one that will do for all of these. */
+    void holdCutFor(List<PreparedQuery> all) {
+        try (CancellationToken watch = watch()) {
+            while (!holdsCutFor(all, watch)) {
+                transaction.dropCut();
+                watch.check();
+                all.forEach(query -> query.planAgain(watch));
+            }
+        }
+    }
+
+    private boolean holdsCutFor(List<PreparedQuery> all, CancellationToken watch) {
+        Map<String, IndexInfo> indices = new LinkedHashMap<>();
+        long leastVersion = 0;
+        for (PreparedQuery query : all) {
+            Optional<List<IndexInfo>> own = indicesOf(query);
+            if (own.isEmpty()) {
+                return false;
+            }
+            own.get().forEach(index -> indices.put(index.name(), index));
+            leastVersion = Math.max(leastVersion, query.planned().compiled().aliasedIn(own.get()));
+        }
+        ClockCheck clock = new ClockCheck(host.cuts(), !indices.isEmpty(), watch);
+        try (Snapshot snapshot = transaction.snapshot(List.copyOf(indices.values()), leastVersion, watch)) {
+            return all.stream().allMatch(query -> stillFits(query, snapshot, watch)) && clock.wasRight(_ -> {});
+        }
     }
 
     /** From any thread. */
@@ -78,7 +117,8 @@ final class Queries implements QueryResult.Owner {
         query.refresh(transaction.number(), settings.zone(), watch);
         Runnable release = charge(query.extraBytes());
         watch.onClose(_ -> release.run());
-        ClockCheck clock = new ClockCheck(host.cuts(), query, watch);
+        ClockCheck clock = new ClockCheck(
+                host.cuts(), !query.planned().compiled().indices().isEmpty(), watch);
         Snapshot snapshot = snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
         if (compiled.mode() == Statement.Mode.EXPLAIN) {

@@ -80,6 +80,13 @@ final class Settings {
         session.clear();
     }
 
+    Settings copy() {
+        Settings copy = new Settings(Map.of(), caller);
+        copy.startup.putAll(startup);
+        copy.restore(save());
+        return copy;
+    }
+
     /** The server's other switches, such as {@code -e} for dates with the day first, are refused. */
     private void setOptions(String options) {
         Matcher option = OPTION.matcher(options);

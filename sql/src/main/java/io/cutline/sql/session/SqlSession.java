@@ -5,6 +5,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
+import io.cutline.core.access.Limit;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.ObjectVector;
@@ -35,6 +36,8 @@ import java.util.function.Supplier;
 final class SqlSession implements Session {
     private static final int MAX_NAMED_STATEMENTS = 10_000;
 
+    private static final int MOST_SIDE_BY_SIDE = 8;
+
     private final SqlService.Host host;
     private final Compiler compiler;
     private final Accounts accounts;
@@ -46,6 +49,8 @@ final class SqlSession implements Session {
 
     /** Whether the statement in hand is one of several in a text. PostgreSQL takes those for a transaction block. */
     private boolean amongSeveral;
+
+    private volatile Optional<SideBySide> together = Optional.empty();
 
     SqlSession(SqlService.Host host, Settings settings, Accounts accounts) {
         this.accounts = accounts;
@@ -223,6 +228,39 @@ final class SqlSession implements Session {
                         query.takeTimeSpent(host.scheduler().nanoTime()),
                         watch -> queries.start(query, values, watch))
                 : command((PreparedCommand) statement));
+    }
+
+    @Override
+    public Iterator<Result> executeTogether(List<Call> calls) {
+        return guarded(() -> {
+            List<PreparedQuery> all = Lists.map(calls, call -> {
+                if (call.statement() instanceof PreparedQuery query) {
+                    return query;
+                }
+                throw ErrorCode.UNSUPPORTED.error(
+                        "only queries can run together, and statement ", calls.indexOf(call) + 1, " is none");
+            });
+            transaction.begin();
+            transaction.assign(new Statement.Assign(Setting.TRANSACTION_ISOLATION.key, "repeatable read", true));
+            queries.holdCutFor(all);
+            long byRole = host.caller()
+                    .limit(Limit.Resource.CONCURRENT_QUERIES)
+                    .map(Limit::value)
+                    .orElse(Long.MAX_VALUE);
+            together = Optional.of(new SideBySide(calls, this::sibling, Math.clamp(byRole, 1, MOST_SIDE_BY_SIDE)));
+            return together.get();
+        });
+    }
+
+    private SqlSession sibling() {
+        SqlSession sibling = new SqlSession(host, settings.copy(), accounts);
+        sibling.transaction.join(transaction);
+        return sibling;
+    }
+
+    /** As {@link #cancel}, but also for a statement that has yet to begin. */
+    void abandon() {
+        queries.abandon();
     }
 
     private Result started(List<Token> tokens, Duration spent, Function<CancellationToken, Result> query) {
@@ -475,10 +513,12 @@ final class SqlSession implements Session {
     @Override
     public void cancel() {
         queries.cancel();
+        together.ifPresent(SideBySide::cancel);
     }
 
     @Override
     public void close() {
+        together.ifPresent(SideBySide::close);
         queries.closeAll();
         memory.close();
         transaction.end(false);

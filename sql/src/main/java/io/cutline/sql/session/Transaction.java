@@ -29,6 +29,7 @@ final class Transaction {
     private Instant began;
     private boolean hasQueried;
     private HeldCut held;
+    private boolean borrowsCut;
 
     /** Null outside a transaction. */
     private Savepoints savepoints;
@@ -184,26 +185,42 @@ final class Transaction {
         return state == State.NONE ? host.clock().instant() : began;
     }
 
-    /** A cut that covers these indices, and is no older than any that the connection has read, nor than that version of the metadata. */
+    /** A cut that covers these indices, from after that version of the metadata. Unless it is named, the connection has read no newer. */
     Snapshot snapshot(List<IndexInfo> indices, long leastVersion, CancellationToken watch) {
         hasQueried = true;
         if (indices.isEmpty()) {
             return Snapshot.NONE;
         }
+        String asked = settings.get(Setting.CUT);
         Cuts.Wanted wanted = new Cuts.Wanted(
                 indices,
-                Math.max(newestCut, Long.parseLong(settings.get(Setting.MIN_CUT))),
+                Math.max(asked.isEmpty() ? newestCut : 0, Long.parseLong(settings.get(Setting.MIN_CUT))),
                 settings.get(Setting.FRESHNESS).equals("latest"),
                 settings.duration(Setting.MAX_STALENESS),
                 leastVersion);
-        if (held == null) {
+
+        boolean holds = state != State.NONE
+                && !settings.get(Setting.TRANSACTION_ISOLATION).startsWith("read ");
+        if (held == null && !asked.isEmpty()) {
+            HeldCut recalled =
+                    new HeldCut(watch.await(host.cuts().recall(Long.parseLong(asked))), 0, "cut ", host.scheduler());
+            advanceTo(recalled.id());
+            if (!holds) {
+                try (recalled) {
+                    return recalled.read(wanted);
+                }
+            }
+            held = recalled;
+        } else if (!asked.isEmpty() && held.id() != Long.parseLong(asked)) {
+            throw ErrorCode.ACTIVE_TRANSACTION.error(
+                    "cutline.cut names cut ", asked, ", but the transaction already holds cut ", held.id());
+        } else if (held == null) {
             CutLease lease = watch.await(host.cuts().acquire(wanted));
             newestCut = lease.cut().id();
-            if (state == State.NONE
-                    || settings.get(Setting.TRANSACTION_ISOLATION).startsWith("read ")) {
+            if (!holds) {
                 return new Snapshot(lease, indices, lease::close);
             }
-            held = new HeldCut(lease, wanted.leastId(), host.scheduler());
+            held = new HeldCut(lease, wanted.leastId(), "the transaction's cut ", host.scheduler());
         }
         return held.read(wanted);
     }
@@ -223,16 +240,25 @@ final class Transaction {
         newestCut = Math.max(newestCut, cutId);
     }
 
-    /** Makes the next cut newer than any so far. False if the transaction holds its own. */
+    /** Makes the next cut newer than any so far. False if the transaction holds its own, or the session has named one. */
     boolean passOverCut() {
-        if (held == null) {
+        boolean free = held == null && settings.get(Setting.CUT).isEmpty();
+        if (free) {
             newestCut++;
         }
-        return held == null;
+        return free;
     }
 
-    private void dropCut() {
-        if (held != null) {
+    /** Begins at the other's cut and with its {@code now()}. The other must outlast this one. */
+    void join(Transaction other) {
+        begin();
+        began = other.began;
+        held = other.held;
+        borrowsCut = held != null;
+    }
+
+    void dropCut() {
+        if (held != null && !borrowsCut) {
             held.close();
             held = null;
             host.aliases().letGo();

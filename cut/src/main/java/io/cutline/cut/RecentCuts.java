@@ -1,0 +1,189 @@
+package io.cutline.cut;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import io.cutline.net.relay.Grid;
+import io.cutline.net.relay.Tree;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The cuts that an answer may have named of late, by id, so that any node can read one again. Each is remembered for as long as
+ * {@link KeptHistory} keeps its rows, and a node that missed one gets it from a neighbour. Thread-safe.
+ */
+final class RecentCuts {
+    /** The last steps of a cut are too few for a new lease to reach every replica. */
+    private static final int RECALLABLE_STEPS = KeptHistory.RECENT_STEPS - 4;
+
+    /** However often it is read. Each second of it costs the versions that have been superseded since. */
+    private static final Duration MAX_AGE = Duration.ofMinutes(10);
+
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final int MOST_ASKED = 8;
+
+    /** An id that is further ahead of this node's newest is not on its way here. */
+    private static final long MOST_IDS_AHEAD = 100;
+
+    record Question(long id) {}
+
+    record Answer(Optional<Cut> cut, long ageNanos) {}
+
+    private static final Rpc<Question, Answer> RECALL =
+            Rpc.of("cut.recall", Rpc.Lane.QUERY, Question.class, Answer.class);
+
+    private record Entry(DatedCut dated, long neededInStep) {}
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final CutBoard board;
+    private final Tree tree;
+    private final Map<Long, Entry> entries = new HashMap<>();
+
+    /** Since the last step. A short query's lease is gone before anybody looks. */
+    private final Map<Long, DatedCut> recalled = new HashMap<>();
+
+    private Cut newest = new Cut(0, Map.of());
+    private long step;
+
+    RecentCuts(Transport transport, Scheduler scheduler, Catalog catalog, CutBoard board, Tree tree) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.board = board;
+        this.tree = tree;
+    }
+
+    void serve() {
+        transport.serve(
+                RECALL,
+                (_, question) -> CompletableFuture.completedFuture(find(question.id())
+                        .map(found -> new Answer(
+                                Optional.of(found.cut()), ageOf(found).toNanos()))
+                        .orElse(new Answer(Optional.empty(), 0))));
+    }
+
+    /** Takes a cut that has just been published. An idle index's numbers are shared with the cut before. */
+    synchronized void add(DatedCut dated) {
+        Cut cut = dated.cut();
+        Map<UUID, Cut.Numbers> shared = new LinkedHashMap<>(cut.indices());
+        shared.replaceAll((index, numbers) -> {
+            Cut.Numbers before = newest.indices().getOrDefault(index, numbers);
+            return before.epoch() == numbers.epoch() && Arrays.equals(before.seqNos(), numbers.seqNos())
+                    ? before
+                    : numbers;
+        });
+        Cut kept = new Cut(cut.id(), shared, cut.metadataVersion(), cut.ancestors());
+        newest = kept.id() > newest.id() ? kept : newest;
+        entries.put(kept.id(), new Entry(new DatedCut(kept, dated.beforeNanos()), step));
+    }
+
+    /** Notes that these cuts are still on offer or in use somewhere. */
+    synchronized void need(Collection<Long> ids) {
+        ids.forEach(id -> entries.computeIfPresent(id, (_, entry) -> new Entry(entry.dated(), step)));
+    }
+
+    /** Forgets those whose time is up, and gives those that were recalled since the last step. */
+    synchronized List<DatedCut> step() {
+        step++;
+        entries.values().removeIf(entry -> step - entry.neededInStep() > KeptHistory.RECENT_STEPS);
+        List<DatedCut> used = List.copyOf(recalled.values());
+        recalled.clear();
+        return used;
+    }
+
+    /** As {@link Cuts#recall}. */
+    CompletableFuture<CutLease> recall(long id) {
+        CompletableFuture<CutLease> outcome = new CompletableFuture<>();
+        lookUp(id)
+                .thenCompose(found -> found.isEmpty() && mayBeOnItsWay(id)
+                        ? arrivalOf(id).thenCompose(_ -> lookUp(id))
+                        : CompletableFuture.completedFuture(found.or(() -> find(id))))
+                .thenApply(found -> lease(found.orElseThrow(() -> gone(id))))
+                .whenComplete((lease, failure) -> {
+                    if (failure != null) {
+                        outcome.completeExceptionally(failure);
+                    } else if (!outcome.complete(lease)) {
+                        lease.close();
+                    }
+                });
+        return outcome;
+    }
+
+    private synchronized Optional<DatedCut> find(long id) {
+        return Optional.ofNullable(entries.get(id))
+                .filter(entry -> step - entry.neededInStep() <= RECALLABLE_STEPS)
+                .map(Entry::dated);
+    }
+
+    private synchronized boolean mayBeOnItsWay(long id) {
+        return id > newest.id() && id - newest.id() <= MOST_IDS_AHEAD;
+    }
+
+    private CutLease lease(DatedCut dated) {
+        long id = dated.cut().id();
+        if (ageOf(dated).compareTo(MAX_AGE) > 0) {
+            throw gone(id);
+        }
+        synchronized (this) {
+            entries.put(id, new Entry(dated, step));
+            recalled.put(id, dated);
+        }
+        return board.lease(dated);
+    }
+
+    private Duration ageOf(DatedCut dated) {
+        return board.ageOf(dated, scheduler.nanoTime());
+    }
+
+    private CompletableFuture<Optional<DatedCut>> lookUp(long id) {
+        Optional<DatedCut> known = find(id);
+        if (known.isPresent()) {
+            return CompletableFuture.completedFuture(known);
+        }
+        ClusterState state = catalog.state();
+        long askedNanos = scheduler.nanoTime();
+        CompletableFuture<Optional<DatedCut>> first = new CompletableFuture<>();
+        CompletableFuture.allOf(new Grid(state.nodes().keySet(), tree)
+                        .neighbours(transport.self()).stream()
+                                .filter(state::isUp)
+                                .limit(MOST_ASKED)
+                                .map(node -> transport
+                                        .call(node, RECALL, new Question(id), PATIENCE)
+                                        .thenAccept(answer -> answer.cut()
+                                                .ifPresent(cut -> first.complete(Optional.of(
+                                                        new DatedCut(cut, askedNanos - answer.ageNanos()))))))
+                                .toArray(CompletableFuture[]::new))
+                .whenComplete((_, _) -> first.complete(Optional.empty()));
+        return first;
+    }
+
+    /** Completes when this node has a cut at least as new, or has waited long enough. */
+    private CompletableFuture<Void> arrivalOf(long id) {
+        CompletableFuture<CutLease> next = board.acquire(new Cuts.Wanted(List.of(), id, false, MAX_AGE));
+        Scheduler.Timer limit = scheduler.schedule(PATIENCE, () -> next.cancel(false));
+        return next.thenAccept(CutLease::close).exceptionally(_ -> null).thenRunAsync(limit::cancel, scheduler);
+    }
+
+    private static CutlineException gone(long id) {
+        return ErrorCode.CUT_DOES_NOT_COVER.error(
+                "cutline.cut names cut ",
+                id,
+                ", which is not kept. A cut can be read for 30 s after an answer last named it, until it is ",
+                MAX_AGE.toMinutes(),
+                " minutes old");
+    }
+}

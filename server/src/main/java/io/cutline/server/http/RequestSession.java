@@ -1,0 +1,73 @@
+package io.cutline.server.http;
+
+import com.google.common.collect.ImmutableMap;
+import io.cutline.core.ErrorCode;
+import io.cutline.sql.Session;
+import io.cutline.sql.Sessions;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A SQL session for one request. Its cut is no older than its connection's last, and it is cancelled if the client goes. */
+public final class RequestSession implements AutoCloseable {
+    /** The options of a request that are settings, and those settings' names. */
+    private static final ImmutableMap<String, String> SETTINGS = ImmutableMap.of(
+            "cut", "cutline.cut",
+            "min_cut", "cutline.min_cut",
+            "freshness", "cutline.freshness",
+            "max_staleness", "cutline.max_staleness",
+            "max_queue_wait", "cutline.max_queue_wait",
+            "cache", "cutline.cache",
+            "time_zone", "TimeZone",
+            "statement_timeout", "statement_timeout");
+
+    private final Request request;
+    private final Session session;
+    private long chargedBytes;
+
+    public RequestSession(Sessions sessions, Request request) {
+        this.request = request;
+        session = sessions.open(Map.of("user", request.caller().name()), request.caller());
+        request.client().whenGone(session::cancel);
+        session.advanceTo(request.client().leastCut());
+    }
+
+    /** These names, and those that {@link #configure} asks for. */
+    public static String[] optionsAnd(String... others) {
+        return Stream.concat(Stream.of(others), SETTINGS.keySet().stream()).toArray(String[]::new);
+    }
+
+    public Session session() {
+        return session;
+    }
+
+    public void configure(Function<String, Optional<String>> options) {
+        // To SET, that means the newest. Here it is more likely an id that the client has lost.
+        if (options.apply("cut").filter(String::isEmpty).isPresent()) {
+            throw ErrorCode.BAD_REQUEST.error("\"cut\" must be the id of a cut");
+        }
+        SETTINGS.forEach((option, setting) -> options.apply(option).ifPresent(value -> session.set(setting, value)));
+    }
+
+    /** A query runs for as long as its client likes, and must not keep writes out meanwhile by filling the memory for requests. */
+    public void takeOverBody(long bytes) {
+        charge(bytes);
+        request.memory().close();
+    }
+
+    /** Counts so much more as the session's memory, or fails. */
+    public void charge(long bytes) {
+        session.chargeParameters(chargedBytes + bytes);
+        chargedBytes += bytes;
+    }
+
+    @Override
+    public void close() {
+        try (session) {
+            // An error, too, can tell the client what a cut holds.
+            request.client().advanceTo(session.leastCut());
+            request.client().whenGone(() -> {});
+        }
+    }
+}

@@ -1,0 +1,49 @@
+// The button that makes every query read the cut of an earlier answer.
+import { query } from './api.js';
+import { byId } from './dom.js';
+
+export class Pin {
+  /** A cut is kept for 30 s after it was last read. */
+  static RENEW_EVERY_MS = 10_000;
+
+  #button = byId('pin');
+  #offered = null;
+  #pinned = null;
+  #expired = false;
+
+  constructor() {
+    this.#button.onclick = () => {
+      this.#pinned = this.#pinned ? null : this.#offered;
+      this.#expired = false;
+      this.#show();
+      this.renew();
+    };
+  }
+
+  /** Undefined unless a cut is pinned. One that has expired stays pinned, so that no query reads newer rows unnoticed. */
+  get id() {
+    return this.#pinned?.id;
+  }
+
+  /** Takes the cut of the answer on the screen, or null. */
+  offer(cut) {
+    this.#offered = cut;
+    this.#show();
+  }
+
+  async renew() {
+    const cut = this.#pinned;
+    if (!cut || this.#expired) return;
+    const index = Object.keys(cut.seq_no)[0].replaceAll('"', '""');
+    await query({ query: `SELECT 1 FROM "${index}" LIMIT 0`, cut: cut.id }).catch(failure => {
+      if (cut === this.#pinned) this.#expired = failure.sqlstate === '40001';
+    });
+    this.#show();
+  }
+
+  #show() {
+    this.#button.hidden = !this.#pinned && !this.#offered;
+    this.#button.ariaPressed = Boolean(this.#pinned);
+    this.#button.textContent = this.#pinned ? `Unpin cut ${this.#pinned.id}${this.#expired ? ', which has expired' : ''}` : 'Pin this cut';
+  }
+}
