@@ -1,0 +1,105 @@
+package io.cutline.shard.codec;
+
+import java.io.IOException;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.codecs.DocValuesConsumer;
+import org.apache.lucene.codecs.DocValuesProducer;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SegmentWriteState;
+import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOUtils;
+
+/** Writes a segment's one file of columns: their values, a directory of them, and where that starts. */
+final class ColumnsWriter extends DocValuesConsumer {
+    private final IndexOutput file;
+    private final ByteBuffersDataOutput directory = new ByteBuffersDataOutput();
+
+    /** The entries that have a value in the column being written. */
+    private final FixedBitSet present;
+
+    private interface Current {
+        long number() throws IOException;
+    }
+
+    ColumnsWriter(SegmentWriteState state) throws IOException {
+        present = new FixedBitSet(state.segmentInfo.maxDoc());
+        file = state.directory.createOutput(SegmentCodec.fileOf(state.segmentInfo), state.context);
+        try {
+            CodecUtil.writeIndexHeader(file, SegmentCodec.NAME, 0, state.segmentInfo.getId(), "");
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(file);
+            throw e;
+        }
+    }
+
+    @Override
+    public void addNumericField(FieldInfo field, DocValuesProducer from) throws IOException {
+        directory.writeVInt(field.number);
+        NumericDocValues values = from.getNumeric(field);
+        writeNumbers(values, values::longValue);
+        writePresence();
+    }
+
+    @Override
+    public void addSortedField(FieldInfo field, DocValuesProducer from) throws IOException {
+        directory.writeVInt(field.number);
+        SortedDocValues values = from.getSorted(field);
+        writeNumbers(values, values::ordValue);
+        directory.writeVInt(values.getValueCount());
+        Keywords.write(values, file, directory);
+        writePresence();
+    }
+
+    @Override
+    public void addBinaryField(FieldInfo field, DocValuesProducer from) throws IOException {
+        directory.writeVInt(field.number);
+        if (field.name.equals(SegmentCodec.IDS)) {
+            IdColumn.write(present.length(), () -> from.getBinary(field), file, directory);
+            present.set(0, present.length());
+        } else {
+            var grains = field.name.equals(SegmentCodec.SHAPES) ? Grain.OF_SHAPES : Grain.OF_TEXTS;
+            CodedTexts.write(() -> from.getBinary(field), grains, present::set, file, directory);
+        }
+        writePresence();
+    }
+
+    private void writeNumbers(DocIdSetIterator entries, Current current) throws IOException {
+        long start = file.getFilePointer();
+        Numbers.Writer numbers = new Numbers.Writer(file);
+        for (int entry = entries.nextDoc(); entry != DocIdSetIterator.NO_MORE_DOCS; entry = entries.nextDoc()) {
+            present.set(entry);
+            numbers.add(current.number());
+        }
+        numbers.finish(start, directory);
+    }
+
+    private void writePresence() throws IOException {
+        Presence.write(present, file, directory);
+        present.clear();
+    }
+
+    @Override
+    public void addSortedNumericField(FieldInfo field, DocValuesProducer from) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void addSortedSetField(FieldInfo field, DocValuesProducer from) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (file) {
+            long start = file.getFilePointer();
+            directory.copyTo(file);
+            file.writeLong(start);
+            CodecUtil.writeFooter(file);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.cutline.shard.codec;
+
+import io.cutline.core.expr.value.SeededHash;
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
+
+/** Different pieces of one sample, numbered from 0, with how often each was met. */
+final class Pieces {
+    static final int NONE = -1;
+
+    /** Which pieces collide is a secret of the process. */
+    private static final long SCATTER = SeededHash.of(0) | 1;
+
+    private static final int FIRST_SLOTS = 16;
+
+    private final byte[] sample;
+    private int[] starts = {};
+    private int[] lengths = {};
+    private int[] uses = {};
+    private int size;
+
+    /** A short piece is its own key, and a longer has its hash, made negative. Empty slots have 0. */
+    private long[] keys = new long[FIRST_SLOTS];
+
+    private int[] numbers = new int[FIRST_SLOTS];
+
+    Pieces(byte[] sample) {
+        this.sample = sample;
+    }
+
+    int size() {
+        return size;
+    }
+
+    int start(int piece) {
+        return starts[piece];
+    }
+
+    int length(int piece) {
+        return lengths[piece];
+    }
+
+    int uses(int piece) {
+        return uses[piece];
+    }
+
+    /** Counts a stretch of the sample, which is not empty. */
+    void add(int from, int to, int times) {
+        long key = keyOf(sample, from, to);
+        int slot = slotOf(key, sample, from, to);
+        if (keys[slot] != 0) {
+            uses[numbers[slot]] += times;
+            return;
+        }
+        if (size == starts.length) {
+            starts = ArrayUtil.growExact(starts, keys.length / 2 + 1);
+            lengths = ArrayUtil.growExact(lengths, starts.length);
+            uses = ArrayUtil.growExact(uses, starts.length);
+        }
+        starts[size] = from;
+        lengths[size] = to - from;
+        uses[size] = times;
+        keys[slot] = key;
+        numbers[slot] = size++;
+        if (2 * size > keys.length) {
+            grow();
+        }
+    }
+
+    /** The number of the piece that equals a stretch of any text, or {@link #NONE}. */
+    int find(byte[] text, int from, int to) {
+        int slot = slotOf(keyOf(text, from, to), text, from, to);
+        return keys[slot] == 0 ? NONE : numbers[slot];
+    }
+
+    private static long keyOf(byte[] text, int from, int to) {
+        int bits = Byte.SIZE * Math.min(to - from, Long.BYTES);
+        if (bits == Long.SIZE) {
+            return SeededHash.of(text, from, to) | Long.MIN_VALUE;
+        }
+        long eight = from + Long.BYTES <= text.length
+                ? (long) BitUtil.VH_LE_LONG.get(text, from)
+                : (long) BitUtil.VH_LE_LONG.get(Arrays.copyOfRange(text, from, from + Long.BYTES), 0);
+        return (1L << bits) | (eight & ((1L << bits) - 1));
+    }
+
+    private int slotOf(long key, byte[] text, int from, int to) {
+        int slot = homeOf(key);
+        while (keys[slot] != 0 && !(keys[slot] == key && (key > 0 || equals(numbers[slot], text, from, to)))) {
+            slot = (slot + 1) & (keys.length - 1);
+        }
+        return slot;
+    }
+
+    private int homeOf(long key) {
+        return (int) (((key * SCATTER) >>> Integer.SIZE) ^ Math.multiplyHigh(key, SCATTER)) & (keys.length - 1);
+    }
+
+    private boolean equals(int piece, byte[] text, int from, int to) {
+        return Arrays.equals(sample, starts[piece], starts[piece] + lengths[piece], text, from, to);
+    }
+
+    private void grow() {
+        long[] oldKeys = keys;
+        int[] oldNumbers = numbers;
+        keys = new long[2 * oldKeys.length];
+        numbers = new int[keys.length];
+        for (int old = 0; old < oldKeys.length; old++) {
+            if (oldKeys[old] != 0) {
+                int slot = homeOf(oldKeys[old]);
+                while (keys[slot] != 0) {
+                    slot = (slot + 1) & (keys.length - 1);
+                }
+                keys[slot] = oldKeys[old];
+                numbers[slot] = oldNumbers[old];
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.cutline.shard.shape;
+
+import java.io.IOException;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IOFunction;
+
+/** Makes sources of shapes. For one thread. */
+public final class ShapeSpeller {
+    private final Cell.Value value = new Cell.Value();
+    private final Slots slots;
+
+    /** @param cells by a column's name, or null if there is no such column */
+    public ShapeSpeller(IOFunction<String, Cell> cells) {
+        slots = new Slots(cells);
+    }
+
+    /** Appends the source of the row that the cells are at. */
+    public void spell(BytesRef shape, BytesRefBuilder out) throws IOException {
+        byte[] bytes = shape.bytes;
+        int end = shape.offset + shape.length;
+        if (shape.length > 0 && bytes[shape.offset] == Shape.WHOLE) {
+            out.append(bytes, shape.offset + 1, shape.length - 1);
+            return;
+        }
+        slots.rewind();
+        for (int at = shape.offset; at < end; ) {
+            int mark = Shape.nextMark(bytes, at, end, Shape.SLOT);
+            out.append(bytes, at, mark - at);
+            if (mark < end && bytes[mark] == Shape.SLOT) {
+                Style style = Style.read(bytes, mark + 1);
+                int name = mark + 1 + Style.BYTES;
+                mark = Shape.nextMark(bytes, name, end, Shape.SLOT_END);
+                if (!slots.find(bytes, name, mark).take(value)) {
+                    throw new IllegalStateException("a row lacks a value that its shape names");
+                }
+                style.spell(value, out);
+            }
+            at = mark + 1;
+        }
+        // A wide text should not outlive its row.
+        value.set(0);
+    }
+}

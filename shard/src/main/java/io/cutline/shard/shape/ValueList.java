@@ -1,0 +1,79 @@
+package io.cutline.shard.shape;
+
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/** Reads the values that one row has at one path, which are kept as one string of bytes. */
+public final class ValueList {
+    private static final byte NULL = 0;
+    private static final byte NUMBER = 1;
+    private static final byte TEXT = 2;
+
+    private final byte[] bytes;
+    private final int end;
+    private int at;
+
+    public ValueList(BytesRef list) {
+        bytes = list.bytes;
+        at = list.offset;
+        end = list.offset + list.length;
+    }
+
+    public boolean hasNext() {
+        return at < end;
+    }
+
+    /** False for a null. A text shares the list's bytes. */
+    public boolean next(Cell.Value into) {
+        byte kind = bytes[at++];
+        if (kind != TEXT) {
+            return kind == NUMBER && into.set(BitUtil.zigZagDecode(readUnsigned()));
+        }
+        int length = (int) readUnsigned();
+        at += length;
+        return into.set(new BytesRef(bytes, at - length, length));
+    }
+
+    private long readUnsigned() {
+        long number = 0;
+        for (int shift = 0; ; shift += 7) {
+            number |= (bytes[at] & 0x7FL) << shift;
+            if (bytes[at++] >= 0) {
+                return number;
+            }
+        }
+    }
+
+    /** Takes the values in the order in which the source has them. */
+    public static final class Builder {
+        private final BytesRefBuilder bytes = new BytesRefBuilder();
+
+        public void addNull() {
+            bytes.append(NULL);
+        }
+
+        public void addNumber(long code) {
+            add(NUMBER, BitUtil.zigZagEncode(code));
+        }
+
+        public void addText(BytesRef utf8) {
+            add(TEXT, utf8.length);
+            bytes.append(utf8);
+        }
+
+        /** It shares the builder's bytes. */
+        public BytesRef get() {
+            return bytes.get();
+        }
+
+        private void add(byte kind, long unsigned) {
+            bytes.append(kind);
+            long left = unsigned;
+            for (; (left & ~0x7FL) != 0; left >>>= 7) {
+                bytes.append((byte) (left | 0x80));
+            }
+            bytes.append((byte) left);
+        }
+    }
+}
