@@ -15,8 +15,12 @@ Each choice below was made by reasoning, and the cases of `FieldOptionsTest` for
 
 **Arrays.** Each object of an array gives each array field below it at least one element. An object with several values for one field is flattened, and so does not pair up with its siblings.
 To refuse it would have kept out ordinary documents, such as lines with tags, for which `= ANY` is right and no pairing exists. But `unnest("lines.sku", "lines.tags")` then gave one line's second tag to the next line.
-An option in the mapping would not mend that, since dynamic fields and `import` would have to set it by themselves. So the binder (`PairedArrays`) fails the query where two fields of one object are
-unnested in step and differ in length. It cannot see a pairing by subscripts or through an expression, nor two flattened fields whose lengths agree in every row. Only a row for each line would.
+An option in the mapping would not mend that, since dynamic fields and `import` would have to set it by themselves. The first guard was in the binder (`PairedArrays`, 886b2548), and failed a query where two fields of one object were
+unnested in step and differed in length. It could not see a pairing by subscripts or through an expression, nor two flattened fields of equal length: all twelve such queries of
+`noPlaceInAFlattenedArrayPassesForALine` gave an answer. The cause was that the reader of the source knew that it had flattened an array, and threw that away. A better analysis of the
+statement would always miss a way for a value to travel, so the value carries it instead (`Pairing`): through casts, `coalesce`, unions, spills and the wire. Only the few operations that go
+by place look at it. It holds a digest of the objects that gave the values, so `"lines.taxes.code"` and `"lines.taxes.rate"` still pair up with each other.
+A query that turns the array into text and splits it again has left its places behind, and is not stopped.
 The first version padded at every write, which is
 10^8 steps for 100,000 empty objects under 1,000 fields. So only a query pads, for the one field that it reads.
 

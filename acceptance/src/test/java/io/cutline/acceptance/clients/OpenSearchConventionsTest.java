@@ -1,6 +1,7 @@
 package io.cutline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.local.LocalCluster;
@@ -304,6 +305,42 @@ class OpenSearchConventionsTest {
         assertThat(rows(pairs + " WHERE _id = 'even' ORDER BY 1")).isEqualTo("[['A',null],['B','x']]");
         assertThat(rows("SELECT count(*) FROM lined, unnest(n, \"lines.tags\")"))
                 .isEqualTo("[[5]]");
+    }
+
+    @Test
+    void noPlaceInAFlattenedArrayPassesForALine() {
+        put("/flat", "{'mappings': {'dynamic': true}}").require();
+        put("/flat/_doc/1?refresh", """
+                {'lines': [{'sku': 'A', 'tags': ['x', 'y'], 'sizes': [1], 'taxes': [{'code': 'p', 'rate': 1}, {'rate': 2}]},
+                           {'sku': 'B', 'tags': ['z'], 'sizes': [2, 3], 'taxes': {'code': 'q'}}]}""").require();
+        String lines = """
+                WITH l(sku, tags, sizes, code, rate) AS (
+                  SELECT "lines.sku", "lines.tags", "lines.sizes", "lines.taxes.code", "lines.taxes.rate" FROM flat %s)
+                """;
+
+        // With a limit, the arrays travel before they are used.
+        for (String with : List.of(lines.formatted(""), lines.formatted("LIMIT 9"))) {
+            assertThat(List.of(
+                            "SELECT sku[2], tags[2] FROM l",
+                            "SELECT sku[2:2], tags[2:2] FROM l",
+                            "SELECT sku[array_position(tags, 'y')] FROM l",
+                            "SELECT u.* FROM l, unnest(tags, sizes) u",
+                            "SELECT u.* FROM l, unnest(tags, rate) u",
+                            "SELECT u.* FROM l, unnest(sku, sizes::text[]) u",
+                            "SELECT u.* FROM l, unnest(sku, coalesce(tags, '{}')) u",
+                            "SELECT u.* FROM l, unnest(sku || ARRAY['-'], tags || ARRAY['-']) u",
+                            "SELECT u.* FROM l, unnest(sku, array_remove(tags, 'z')) u",
+                            "SELECT u.* FROM l, unnest(rate, array_remove(code, NULL)) u",
+                            "SELECT sku[n], t FROM l, unnest(tags) WITH ORDINALITY u(t, n)",
+                            "SELECT generate_series(1, 2), unnest(tags) FROM l"))
+                    .allSatisfy(query ->
+                            assertThatThrownBy(() -> rows(with + query)).hasMessageContaining("nested"));
+            assertThat(rows(with + "SELECT u.* FROM l, unnest(code, rate) u"))
+                    .isEqualTo("[['p',1],[null,2],['q',null]]");
+            assertThat(rows(with
+                            + "SELECT sku[2], tags, 'y' = ANY (tags), count(*) FROM l, unnest(sizes) GROUP BY 1, 2"))
+                    .isEqualTo("[['B',['x','y','z'],true,3]]");
+        }
     }
 
     private static void tool(String... arguments) throws IOException {

@@ -13,14 +13,20 @@ public final class SqlArray {
     private static final int WRITTEN_BYTES_PER_ELEMENT = 32;
 
     private final Vector elements;
+    private final Pairing pairing;
     private final long width;
 
     /** 0 until it is known. Many rows may share one long array. */
     private int hash;
 
     public SqlArray(Vector elements) {
+        this(elements, Pairing.FREE);
+    }
+
+    public SqlArray(Vector elements, Pairing pairing) {
         assert !elements.type().isArray();
         this.elements = elements;
+        this.pairing = pairing;
         this.width = elements.sizeInBytes() + (long) WRITTEN_BYTES_PER_ELEMENT * elements.size();
     }
 
@@ -31,6 +37,10 @@ public final class SqlArray {
 
     public Vector elements() {
         return elements;
+    }
+
+    public Pairing pairing() {
+        return pairing;
     }
 
     public int size() {
@@ -54,7 +64,7 @@ public final class SqlArray {
     public SqlArray map(Type type, UnaryOperator<Object> change) {
         VectorBuilder changed = new VectorBuilder(type, size());
         stream().forEach(element -> changed.add(element == null ? null : change.apply(element)));
-        return new SqlArray(changed.build());
+        return new SqlArray(changed.build(), pairing);
     }
 
     /** See {@link ObjectVector#widthOf}. */

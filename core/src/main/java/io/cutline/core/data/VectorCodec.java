@@ -82,7 +82,10 @@ final class VectorCodec implements Codec<Vector> {
             }
             case Float number -> out.writeDouble(number);
             case String json -> out.writeString(json);
-            case SqlArray array -> write(out, array.elements());
+            case SqlArray array -> {
+                write(out, array.elements());
+                out.writeLong(array.pairing().code());
+            }
             default -> Codec.of(Interval.class).write(out, (Interval) value);
         }
     }
@@ -132,6 +135,6 @@ final class VectorCodec implements Codec<Vector> {
         if (TYPE.read(in) != type.scalar()) {
             throw new IllegalArgumentException("the elements do not fit the type " + type.sqlName());
         }
-        return new SqlArray(read(in, type.scalar()));
+        return new SqlArray(read(in, type.scalar()), new Pairing(in.readLong()));
     }
 }

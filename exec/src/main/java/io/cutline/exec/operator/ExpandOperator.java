@@ -2,6 +2,7 @@ package io.cutline.exec.operator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Pairing;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.Expr;
@@ -79,11 +80,16 @@ final class ExpandOperator extends Operator implements ValueBudget {
 
     private List<Iterator<?>> setsOf(List<Object> values) {
         List<Iterator<?>> sets = new ArrayList<>(calls.size());
+        List<Object> firsts = new ArrayList<>(calls.size());
         int from = 0;
         for (Expr.Call call : calls) {
+            firsts.add(values.get(from));
             sets.add(SetFunctions.of(
                     call.op(), values.subList(from, from + call.args().size()), this));
             from += call.args().size();
+        }
+        if (sets.size() > 1) {
+            Pairing.requireInStep(firsts);
         }
         return sets;
     }

@@ -36,7 +36,6 @@ public final class Workspace {
     private final IdentityHashMap<Node, Boolean> repeatable = new IdentityHashMap<>();
     private final Set<Node> pinned = Collections.newSetFromMap(new IdentityHashMap<>());
     private final IdentityHashMap<Node, List<SortKey>> lateralOrders = new IdentityHashMap<>();
-    private final Map<Integer, ArrayField> arrayFields = new HashMap<>();
     private final IdentityHashMap<Node, Ordering> passedOrders = new IdentityHashMap<>();
     private final BitSet arrivals = new BitSet();
     private int variables;
@@ -85,21 +84,7 @@ public final class Workspace {
 
     /** A variable to hold this value. */
     public Ref fresh(Expr value) {
-        Ref variable = fresh(value.type());
-        arrayField(value).ifPresent(field -> noteArrayField(variable, field));
-        return variable;
-    }
-
-    /** @param scan tells one use of an index from another */
-    public record ArrayField(Ref scan, String name) {}
-
-    public void noteArrayField(Ref variable, ArrayField field) {
-        arrayFields.put(variable.index(), field);
-    }
-
-    /** The field that this value is, unchanged. */
-    public Optional<ArrayField> arrayField(Expr value) {
-        return value instanceof Ref ref ? Optional.ofNullable(arrayFields.get(ref.index())) : Optional.empty();
+        return fresh(value.type());
     }
 
     public List<Ref> fresh(List<? extends Expr> like) {

@@ -93,6 +93,10 @@ final class FieldValues {
         });
     }
 
+    String path() {
+        return field.path();
+    }
+
     boolean isArray() {
         return isArray;
     }

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Pairing;
 import io.cutline.core.data.SqlArray;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.Values;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +22,7 @@ import org.apache.lucene.util.IORunnable;
  * One pass over one source. What it makes of a field does not depend on which other fields are mapped.
  *
  * <p>In an array of objects, a field that is an array gathers its values from all of them, and gets NULL from one that has none.
- * So the values of one object stand at the same place in each of its fields.
+ * So the values of one object stand at the same place in each of its fields, unless one has several: see {@link Pairing}.
  */
 final class Reading {
     /** Of one array, nulls and all. An element takes some tens of times the two bytes that it can be written in. */
@@ -43,6 +46,16 @@ final class Reading {
 
         long lastAdded;
         int count;
+
+        /** The innermost and the outermost object of an array that gave the last value. */
+        long lastOwner;
+
+        long lastOutermostOwner;
+
+        /** Of the innermost objects, in turn. */
+        long digest;
+
+        boolean isFlattened;
 
         Elements(int position) {
             this.position = position;
@@ -73,6 +86,11 @@ final class Reading {
     /** The place of the outermost array of objects that is open, or 0. */
     private long outermost;
 
+    /** Where the innermost and the outermost open object of an array begin in the source, or 0. Unlike a place, that is the same for every field. */
+    private long owner;
+
+    private long outermostOwner;
+
     private boolean metUnmapped;
 
     private Reading(JsonParser json, MappedPaths paths, Purpose purpose) {
@@ -86,10 +104,18 @@ final class Reading {
     static Reading of(JsonParser json, MappedPaths paths, Purpose purpose) throws IOException {
         Reading reading = new Reading(json, paths, purpose);
         reading.readMembers("");
-        reading.arrays.forEach((position, elements) ->
-                reading.values[position] = SqlArray.of(paths.field(position).sqlType(), elements.kept));
+        reading.arrays.forEach((position, elements) -> reading.values[position] = reading.arrayOf(elements));
         reading.misfits.keySet().forEach(position -> reading.values[position] = null);
         return reading;
+    }
+
+    private SqlArray arrayOf(Elements elements) {
+        FieldValues field = paths.field(elements.position);
+        int dot = field.path().indexOf('.');
+        Pairing even = dot < 0 ? Pairing.FREE : Pairing.within(field.path().substring(0, dot));
+        return new SqlArray(
+                Vector.of(field.sqlType(), elements.kept),
+                elements.isFlattened ? Pairing.flattened(elements.digest) : even);
     }
 
     /** By position, as are the {@link #misfits}. */
@@ -143,14 +169,18 @@ final class Reading {
 
     private void readObjects(String path, String key) throws IOException {
         long around = outermost;
+        long ownerAround = owner;
         outermost = around == 0 ? ++place : around;
         Gathering gathering = gatheringByPath.computeIfAbsent(path, _ -> startGathering(path, key));
         readEach(() -> {
             long object = ++place;
+            owner = json.currentTokenLocation().getCharOffset();
+            outermostOwner = around == 0 ? owner : outermostOwner;
             readObject(path, key);
             endObject(gathering, object);
         });
         outermost = around;
+        owner = ownerAround;
     }
 
     /** A write does not visit each field for each object, which for empty ones could take a thousand times their size. */
@@ -255,6 +285,16 @@ final class Reading {
     private void keep(Elements elements, Object value) {
         elements.lastAdded = place;
         elements.kept.add(value);
+        if (owner != 0) {
+            // Several values of one object stand beside those of no other field.
+            long step = owner == elements.lastOwner
+                    ? paths.field(elements.position).path().hashCode()
+                    : 0;
+            elements.digest = Values.mix(Values.mix(elements.digest + owner) + step);
+            elements.isFlattened |= outermostOwner == elements.lastOutermostOwner;
+            elements.lastOwner = owner;
+            elements.lastOutermostOwner = outermostOwner;
+        }
     }
 
     /** Elements from two places in the source would not stand beside those of the other fields. */

@@ -7,6 +7,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.Lists;
@@ -108,7 +109,7 @@ final class FromBinder {
                         .markingRow(columns.get(i).equals(Column.ID)))
                 .toList();
         Node.Scan scan = new Node.Scan(index.name(), columns, variables);
-        PairedArrays.note(workspace, scan);
+
         return new Source(scan, Names.table(name, fields));
     }
 
@@ -129,7 +130,8 @@ final class FromBinder {
         List<Expr> calls = Lists.map(each, terms::tableFunction);
         Node rows;
         if (calls.getFirst() instanceof Expr.Call call && call.op().returnsSet()) {
-            rows = SetCalls.expand(workspace, Node.oneRow(), calls, workspace.fresh(calls));
+            List<Expr> sets = function.ordinality() ? Lists.map(calls, FromBinder::byPlace) : calls;
+            rows = SetCalls.expand(workspace, Node.oneRow(), sets, workspace.fresh(calls));
         } else {
             Unnester one = new Unnester(workspace, Node.oneRow());
             Expr value = one.value(binder.typing().resolved(calls.getFirst()));
@@ -146,6 +148,21 @@ final class FromBinder {
             fields.add(new Field("ordinality", results.getLast(), ObjectType.NONE));
         }
         return new Source(rows, Names.table(name, fields));
+    }
+
+    /** An array whose places are asked for is unnested as its whole slice, which fails if they mean nothing. */
+    private static Expr byPlace(Expr set) {
+        if (!(set instanceof Expr.Call call && call.op() == Op.UNNEST)
+                || Exprs.columns(set).isEmpty()) {
+            return set;
+        }
+        Expr whole = Exprs.call(
+                Op.SLICE,
+                call.arg(0).type(),
+                call.arg(0),
+                new Expr.Literal(Type.INTEGER, 1L),
+                new Expr.Literal(Type.INTEGER, (long) Integer.MAX_VALUE));
+        return Exprs.call(Op.UNNEST, call.type(), whole);
     }
 
     private Source derived(Output output) {

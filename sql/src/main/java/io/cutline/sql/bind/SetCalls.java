@@ -30,7 +30,7 @@ final class SetCalls {
     /** Runs the calls in step, for each row. The last column counts what one row has given. */
     static Node.Expand expand(Workspace workspace, Node rows, List<Expr> calls, List<Ref> results) {
         Unnester unnester = new Unnester(workspace, rows);
-        List<Expr> plain = Lists.map(PairedArrays.checked(workspace, calls), unnester::value);
+        List<Expr> plain = Lists.map(calls, unnester::value);
         return new Node.Expand(unnester.node(), plain, Lists.concat(results, List.of(workspace.fresh(Type.BIGINT))));
     }
 

@@ -3,10 +3,12 @@ package io.cutline.core.expr.eval;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Pairing;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
 import io.cutline.core.expr.value.Like;
 import io.cutline.core.expr.value.Needle;
@@ -80,7 +82,17 @@ final class ArrayFunctions {
             case MODE -> a -> Percentiles.mode(a.array(0));
             default -> null;
         };
-        return Optional.ofNullable(body);
+        boolean byPlace = call.op() == Op.SUBSCRIPT || call.op() == Op.SLICE || call.op() == Op.ARRAY_POSITION;
+        return Optional.ofNullable(byPlace ? requiringPlaces(body) : body);
+    }
+
+    private static Body requiringPlaces(Body body) {
+        return a -> {
+            if (a.get(0) != null) {
+                a.array(0).pairing().requirePlaces();
+            }
+            return body.apply(a);
+        };
     }
 
     /** As {@link TextFunctions#growth}. */
@@ -120,7 +132,8 @@ final class ArrayFunctions {
 
     private static SqlArray picked(SqlArray array, IntStream places) {
         int[] rows = places.toArray();
-        return new SqlArray(array.elements().gather(rows, rows.length));
+        return new SqlArray(
+                array.elements().gather(rows, rows.length), array.pairing().movedWith(Pairing.FREE));
     }
 
     private static SqlArray concatenated(SqlArray first, SqlArray second) {
@@ -130,7 +143,7 @@ final class ArrayFunctions {
         VectorBuilder both = new VectorBuilder(first.elements().type(), first.size() + second.size());
         both.addAll(first.elements());
         both.addAll(second.elements());
-        return new SqlArray(both.build());
+        return new SqlArray(both.build(), first.pairing().movedWith(second.pairing()));
     }
 
     private static boolean same(Object one, Object other) {
