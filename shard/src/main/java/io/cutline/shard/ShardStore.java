@@ -2,6 +2,7 @@ package io.cutline.shard;
 
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.column.Dictionaries;
+import io.cutline.shard.join.JoinIndices;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -35,6 +36,10 @@ public interface ShardStore extends AutoCloseable {
     Scanner scanner(UUID index, ScanSpec spec);
 
     Dictionaries dictionaries();
+
+    default JoinIndices joinIndices() {
+        return JoinIndices.NONE;
+    }
 
     @Override
     void close();

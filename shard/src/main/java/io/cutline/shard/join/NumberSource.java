@@ -1,0 +1,19 @@
+package io.cutline.shard.join;
+
+import io.cutline.shard.numbering.NumberingName;
+import io.cutline.shard.numbering.Numberings;
+import io.cutline.shard.numbering.Renumbering;
+import io.cutline.shard.numbering.Spelling;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks the {@link Numberings} of some replica of each range's shard. No call blocks, and each ends in time, with one answer for each range. */
+public interface NumberSource {
+    /** The numbers from one up to another. An answer may stop short. */
+    record Range(NumberingName name, int from, int to) {}
+
+    CompletableFuture<List<Optional<Spelling>>> spell(List<Range> ranges);
+
+    CompletableFuture<List<Optional<Renumbering>>> renumbering(List<Range> ranges);
+}
