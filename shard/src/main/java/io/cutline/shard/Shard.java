@@ -33,6 +33,9 @@ public interface Shard extends AutoCloseable {
      */
     Room awaitRoomForWideDocuments(long sourceBytes);
 
+    /** The size of all the documents that updates have rewritten since the shard opened. A replay does that work again. */
+    long rewrittenBytes();
+
     /** The newest entry applied, or -1. A replay of the log skips entries up to it. */
     long appliedLogIndex();
 

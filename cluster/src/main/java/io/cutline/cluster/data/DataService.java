@@ -36,9 +36,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
 
-/** The replicas of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
+/** The replicas of data groups that are open on this node. It answers the calls to them, and checkpoints them. */
 public final class DataService implements LocalShards, Timelines, AutoCloseable {
-    private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(30);
+
     private static final Duration GAUGE_DISK_EVERY = Duration.ofSeconds(1);
     private static final int MAX_QUEUED_READS = 10_000;
 
@@ -88,12 +88,12 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         this.wallClock = wallClock;
         transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
         transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));
-        diskGauge.repeat(GAUGE_DISK_EVERY, () -> spareDiskBytes = Math.max(0, admission.spareBytes()));
-        // Nodes that start together should not commit together.
-        long everyMillis = CHECKPOINT_EVERY.toMillis();
-        long firstMillis = everyMillis / 2 + Math.floorMod(self.hashCode() * 7919L, everyMillis / 2);
-        checkpoints = new Checkpoints(
-                replicas::values, () -> cpu.idleCores() == 0, Duration.ofMillis(firstMillis), CHECKPOINT_EVERY);
+        checkpoints = new Checkpoints(replicas::values, cpu, System::nanoTime);
+        diskGauge.repeat(GAUGE_DISK_EVERY, () -> {
+            spareDiskBytes = Math.max(0, admission.spareBytes());
+            replicas.values().forEach(GroupReplica::trimOutcomes);
+            checkpoints.startDue(spareDiskBytes);
+        });
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.core.cpu.Deferrable;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Added;
 import io.cutline.net.state.GroupInfo;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IOUtils;
@@ -59,6 +61,7 @@ final class GroupFiles implements AutoCloseable {
     private final Path folder;
     private final int firstShard;
     private final List<Shard> shards = new ArrayList<>();
+    private final ReentrantLock lock = new ReentrantLock(true);
     private volatile Checkpoint checkpoint;
     private boolean closed;
 
@@ -147,14 +150,22 @@ final class GroupFiles implements AutoCloseable {
         void run() throws IOException;
     }
 
-    private synchronized void whileOpen(Step step) throws IOException {
-        if (!closed) {
-            step.run();
+    private void whileOpen(Step step) throws IOException {
+        try (Deferrable.Hold _ = Deferrable.lock(lock)) {
+            if (!closed) {
+                step.run();
+            }
         }
     }
 
     /** Pins the last commits. The checkpoint is copied to {@code scratch}, since the next one replaces its file. */
-    synchronized Machine.Snapshot snapshot(Path scratch) throws IOException {
+    Machine.Snapshot snapshot(Path scratch) throws IOException {
+        try (Deferrable.Hold _ = Deferrable.lock(lock)) {
+            return pin(scratch);
+        }
+    }
+
+    private Pinned pin(Path scratch) throws IOException {
         Pinned pinned = new Pinned(checkpoint.position(), new LinkedHashMap<>(), new ArrayList<>(), scratch);
         try {
             CheckedFile.write(scratch, Checkpoint.class, checkpoint);
@@ -186,10 +197,12 @@ final class GroupFiles implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
-        if (!closed) {
-            closed = true;
-            shards.forEach(Shard::close);
+    public void close() {
+        try (Deferrable.Hold _ = Deferrable.lock(lock)) {
+            if (!closed) {
+                closed = true;
+                shards.forEach(Shard::close);
+            }
         }
     }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 
@@ -34,6 +35,9 @@ final class GroupMachine implements Machine, AutoCloseable {
 
     /** An entry is joined and decoded, and then a document is made text, parsed and packed with its values. */
     private static final int MEMORY_PER_ENTRY_BYTE = 8;
+
+    /** Even an empty entry takes as long to replay as so many bytes of documents. */
+    private static final int BYTES_PER_ENTRY = 2 << 10;
 
     private final Path folder;
     private final Path current;
@@ -48,6 +52,7 @@ final class GroupMachine implements Machine, AutoCloseable {
     private volatile Mapping mapping;
     private Position applied;
     private volatile Lineage lineage;
+    private final AtomicLong appliedBytes = new AtomicLong();
 
     GroupMachine(Path folder, GroupInfo group, GroupFiles.Opener opener, Timeline timeline, GroupMemory memory)
             throws IOException {
@@ -110,6 +115,13 @@ final class GroupMachine implements Machine, AutoCloseable {
      */
     @Override
     public List<Outcome> apply(Position position, int entryBytes, IOSupplier<byte[]> entry) throws IOException {
+        List<Outcome> outcomes = applyInTurn(position, entryBytes, entry);
+        // Only now, so that a checkpoint which has counted the entry holds it.
+        appliedBytes.addAndGet(BYTES_PER_ENTRY + (long) entryBytes);
+        return outcomes;
+    }
+
+    private List<Outcome> applyInTurn(Position position, int entryBytes, IOSupplier<byte[]> entry) throws IOException {
         long bytes = (long) MEMORY_PER_ENTRY_BYTE * entryBytes;
         Map<Integer, Long> wide = new HashMap<>();
         try (Turns.Turn _ = turns.take(bytes)) {
@@ -174,9 +186,11 @@ final class GroupMachine implements Machine, AutoCloseable {
         Map<Integer, Iterator<WriteResult>> results = new HashMap<>();
         for (Map.Entry<Integer, List<Write>> writes : byShard.entrySet()) {
             Shard shard = files.shard(writes.getKey());
+            long rewritten = shard.rewrittenBytes();
             List<WriteResult> ofShard = position.index() > shard.appliedLogIndex()
                     ? shard.apply(stamp, mapping, writes.getValue())
                     : Collections.nCopies(writes.getValue().size(), REPLAYED);
+            appliedBytes.addAndGet(shard.rewrittenBytes() - rewritten);
             results.put(writes.getKey(), ofShard.iterator());
         }
         return results;
@@ -208,9 +222,13 @@ final class GroupMachine implements Machine, AutoCloseable {
         return recent;
     }
 
+    /** See {@link Checkpoints.Target#appliedBytes}. */
+    long appliedBytes() {
+        return appliedBytes.get();
+    }
+
     /** Moves {@link #durable} up to the newest entry. Writes go on meanwhile. */
     void checkpoint(Runnable betweenShards) throws IOException {
-        recent.trim();
         GroupFiles target;
         GroupFiles.Checkpoint reached;
         synchronized (this) {

@@ -137,8 +137,12 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
     }
 
     @Override
-    public int shardCount() {
-        return machine.files().shards().size();
+    public long appliedBytes() {
+        return machine.appliedBytes();
+    }
+
+    void trimOutcomes() {
+        machine.recent().trim();
     }
 
     Shard shard(int number) {

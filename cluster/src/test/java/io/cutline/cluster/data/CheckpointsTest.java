@@ -3,73 +3,141 @@ package io.cutline.cluster.data;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Deferrable;
+import io.cutline.core.cpu.Priority;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
+/** Two groups on a node of two cores. The clock moves only when the test says so. */
 class CheckpointsTest {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
+    private static final long AMPLE_DISK = 1L << 40;
 
-    private record Group(Runnable commit) implements Checkpoints.Target {
+    private static final class Group implements Checkpoints.Target {
+        final AtomicInteger checkpoints = new AtomicInteger();
+        volatile Runnable commit = () -> Deferrable.giveWay(() -> false);
+        long bytes;
+
         @Override
-        public int shardCount() {
-            return 1;
+        public long appliedBytes() {
+            return bytes;
         }
 
         @Override
         public void checkpoint(Runnable betweenShards) {
             commit.run();
             betweenShards.run();
+            checkpoints.incrementAndGet();
         }
+    }
+
+    private final Group first = new Group();
+    private final Group second = new Group();
+    private final CpuScheduler cpu = new CpuScheduler(2);
+    private final AtomicLong clock = new AtomicLong();
+    private final CompletableFuture<Void> queries = new CompletableFuture<>();
+    private final Checkpoints checkpoints = new Checkpoints(() -> List.of(first, second), cpu, clock::get);
+
+    @AfterEach
+    void close() {
+        queries.complete(null);
+        checkpoints.close();
+    }
+
+    /** How many each group has had. */
+    private List<Integer> after(Duration time, long spareDiskBytes) {
+        clock.addAndGet(time.toNanos());
+        assertThat(checkpoints.startDue(spareDiskBytes)).succeedsWithin(PATIENCE);
+        return List.of(first.checkpoints.get(), second.checkpoints.get());
+    }
+
+    private List<Integer> afterASecond() {
+        return after(Duration.ofSeconds(1), AMPLE_DISK);
+    }
+
+    @Test
+    void aLongLogIsCheckpointedOnceAndAShortOneBesideItIsNot() {
+        first.bytes = Checkpoints.MOST_BYTES_OF_GROUP / 2;
+        second.bytes = 1;
+        assertThat(afterASecond()).containsExactly(0, 0);
+        first.bytes = Checkpoints.MOST_BYTES_OF_GROUP;
+        assertThat(afterASecond()).containsExactly(1, 0);
+        assertThat(afterASecond()).containsExactly(1, 0);
+    }
+
+    @Test
+    void logsThatAreTooLongTogetherGoOneAtATime() {
+        long spareDiskBytes = 400 << 20;
+        first.bytes = spareDiskBytes / 8;
+        second.bytes = spareDiskBytes / 8;
+        assertThat(after(Duration.ZERO, spareDiskBytes)).containsExactlyInAnyOrder(0, 1);
+    }
+
+    @Test
+    void aQuietLogIsCheckpointedSoonAndATrickleInTheEnd() {
+        second.bytes = 1;
+        for (int i = 0; i <= Checkpoints.OLDEST.toSeconds(); i++) {
+            first.bytes++;
+            List<Integer> made = afterASecond();
+            if (i == Checkpoints.QUIET.toSeconds()) {
+                assertThat(made).containsExactly(0, 1);
+            }
+        }
+        assertThat(afterASecond()).containsExactly(1, 1);
     }
 
     @Test
     void aCommitThatOutlastsItsSlotDoesNotPutOffTheNextGroup() {
-        CompletableFuture<Void> second = new CompletableFuture<>();
-        List<Group> groups = List.of(new Group(second::join), new Group(() -> second.complete(null)));
-        try (Checkpoints _ = new Checkpoints(() -> groups, () -> false, Duration.ZERO, Duration.ofSeconds(30))) {
-            assertThat(second).succeedsWithin(PATIENCE);
-        } finally {
-            second.complete(null);
-        }
+        first.commit = queries::join;
+        second.commit = () -> queries.complete(null);
+        first.bytes = Checkpoints.MOST_BYTES_OF_GROUP;
+        second.bytes = Checkpoints.MOST_BYTES_OF_GROUP;
+        assertThat(afterASecond()).containsExactly(1, 1);
     }
 
-    private static Checkpoints ofTwoGroups(
-            CompletableFuture<Void> second, BooleanSupplier coresAreFull, Duration every) {
-        List<Group> groups = List.of(new Group(() -> {}), new Group(() -> second.complete(null)));
-        return new Checkpoints(() -> groups, coresAreFull, Duration.ZERO, every);
-    }
-
-    @Test
-    void aRoundWaitsWhileQueriesHaveAllTheCores() {
-        CompletableFuture<Void> second = new CompletableFuture<>();
-        AtomicBoolean full = new AtomicBoolean(true);
-        AtomicInteger looks = new AtomicInteger();
-        try (Checkpoints _ =
-                ofTwoGroups(second, () -> looks.incrementAndGet() > 0 && full.get(), Duration.ofHours(1))) {
-            await().atMost(PATIENCE).until(() -> looks.get() > 10 || second.isDone());
-            assertThat(second).isNotDone();
-            full.set(false);
-            assertThat(second).succeedsWithin(PATIENCE);
+    private CompletableFuture<Void> startBehindQueries() {
+        for (int core = 0; core < cpu.cores(); core++) {
+            cpu.executor(Priority.HEAVY).execute(queries::join);
         }
+        first.bytes = Checkpoints.MOST_BYTES_OF_GROUP;
+        CompletableFuture<Void> made = checkpoints.startDue(AMPLE_DISK);
+        await().atMost(PATIENCE).until(() -> cpu.runnable() > 0 || made.isDone());
+        assertThat(made).isNotDone();
+        return made;
     }
 
     @Test
-    void aNodeThatIsAlwaysFullStillMakesItsRounds() {
-        CompletableFuture<Void> second = new CompletableFuture<>();
-        try (Checkpoints _ = ofTwoGroups(second, () -> true, Duration.ofMillis(600))) {
-            assertThat(second).succeedsWithin(PATIENCE);
-        }
+    void itWaitsWhileQueriesHaveAllTheCores() {
+        CompletableFuture<Void> made = startBehindQueries();
+        queries.complete(null);
+        assertThat(made).succeedsWithin(PATIENCE);
+    }
+
+    @Test
+    void aNodeThatIsAlwaysFullStillMakesThem() {
+        CompletableFuture<Void> made = startBehindQueries();
+        clock.addAndGet(Checkpoints.MOST_PUT_OFF.toNanos());
+        assertThat(made).succeedsWithin(PATIENCE);
+    }
+
+    @Test
+    void aLogThatGoesOnGrowingEndsTheWait() {
+        CompletableFuture<Void> made = startBehindQueries();
+        first.bytes += Checkpoints.MOST_BYTES_OF_GROUP;
+        checkpoints.startDue(AMPLE_DISK);
+        assertThat(made).succeedsWithin(PATIENCE);
     }
 
     @Test
     void aFullNodeThatStopsDoesNotWait() {
-        try (Checkpoints checkpoints = ofTwoGroups(new CompletableFuture<>(), () -> true, Duration.ofHours(1))) {
-            assertThat(checkpoints.now()).succeedsWithin(PATIENCE);
-        }
+        startBehindQueries();
+        assertThat(checkpoints.now()).succeedsWithin(PATIENCE);
+        assertThat(second.checkpoints).hasValue(1);
     }
 }

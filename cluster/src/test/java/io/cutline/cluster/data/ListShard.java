@@ -51,6 +51,11 @@ final class ListShard implements Shard {
     }
 
     @Override
+    public long rewrittenBytes() {
+        return 0;
+    }
+
+    @Override
     public long appliedLogIndex() {
         return appliedLogIndex;
     }

@@ -64,6 +64,11 @@ public final class Turns {
             charge(bytes - permits - chargedBytes);
         }
 
+        /** Whether another job waits in its lane. */
+        public boolean isAwaited() {
+            return permits > 0 && lane.hasQueuedThreads();
+        }
+
         private void enter(Semaphore into, int count) {
             lane = into;
             permits = count;

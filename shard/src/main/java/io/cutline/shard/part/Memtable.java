@@ -156,14 +156,17 @@ public final class Memtable extends Part {
      * The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped.
      *
      * @param columns false to leave the rows' values in their sources
+     * @param floorSeqNo rows that were superseded by then are left out
      */
-    public Iterator<List<IndexableField>> toLucene(Crowding crowding, boolean columns) {
+    public Iterator<List<IndexableField>> toLucene(Crowding crowding, boolean columns, long floorSeqNo) {
         Stream<Newest.Tombstone> standing = IntStream.range(0, tombstones.size())
                 .filter(i -> newest.get(tombstones.get(i).idBytes()) == ~i)
                 .mapToObj(i -> unpack(tombstones.get(i)));
         SegmentLayout layout = layout();
         return Stream.concat(
-                        Arrays.stream(documents, 0, rows)
+                        IntStream.range(0, rows)
+                                .filter(row -> endVersions().isVisible(row, floorSeqNo))
+                                .mapToObj(this::entry)
                                 .map(row -> columns ? layout.fields(row, crowding) : layout.sourceOnly(row, crowding)),
                         standing.map(tombstone -> layout.fields(tombstone, crowding)))
                 .iterator();

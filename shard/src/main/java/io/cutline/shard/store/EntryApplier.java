@@ -64,6 +64,10 @@ final class EntryApplier {
         return lastChange;
     }
 
+    long rewrittenBytes() {
+        return rewrittenBytes;
+    }
+
     Progress progress() {
         return progress;
     }

@@ -10,7 +10,7 @@ import java.util.Map;
  *
  * @param pool has children for its columns and its memtables
  * @param oneMemtableBytes past this a shard's memtable is flushed, and past twice this its writer waits for that
- * @param memtableAge a memtable is flushed at about this age. It is readable long before, so this only bounds memory
+ * @param memtableAge a memtable is flushed at about this age, if no checkpoint comes first. It is readable long before, so this only bounds memory
  * @param manyRows from this many of one index on a node, a projection takes seconds to build
  */
 record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge, int manyRows) {
@@ -56,6 +56,6 @@ record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge, int 
 
     static Limits in(MemoryPool pool) {
         long allBytes = pool.child(MemoryUse.MEMTABLES).limitBytes();
-        return new Limits(pool, Math.min(allBytes / 16 * 3, 32 << 20), Duration.ofSeconds(60));
+        return new Limits(pool, Math.min(allBytes / 16 * 3, 32 << 20), Duration.ofMinutes(10));
     }
 }

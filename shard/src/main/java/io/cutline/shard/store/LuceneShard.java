@@ -38,6 +38,9 @@ final class LuceneShard implements Shard, LiveShard {
 
     private static final int MOST_WARMED_ROWS = 16_384;
 
+    /** Garbage comes due without any flush, as the floor rises. */
+    private static final Duration LOOK_FOR_MERGES_EVERY = Duration.ofMinutes(1);
+
     private final ShardStore.Settings settings;
     private final SharedResources workshop;
     private final Consumer<IOException> onFailure;
@@ -54,6 +57,7 @@ final class LuceneShard implements Shard, LiveShard {
     private final AtomicReference<IOException> stopped = new AtomicReference<>();
 
     private volatile long flushDueNanos;
+    private volatile long mergeDueNanos;
     private volatile boolean closed;
 
     LuceneShard(
@@ -82,7 +86,12 @@ final class LuceneShard implements Shard, LiveShard {
         upkeep = new Upkeep(state, writer, retention, workshop.memtables(), segments);
         chain = workshop.backlog().new Chain();
         // Shards that open together should not flush together ever after, nor at all while others are still opening.
-        flushDueNanos = now + workshop.limits().memtableAge().toNanos() / 128 * (65 + settings.shard() % 64);
+        flushDueNanos = now + staggered(workshop.limits().memtableAge());
+        mergeDueNanos = now + staggered(LOOK_FOR_MERGES_EVERY);
+    }
+
+    private long staggered(Duration period) {
+        return period.toNanos() / 128 * (65 + settings.shard() % 64);
     }
 
     @Override
@@ -109,6 +118,11 @@ final class LuceneShard implements Shard, LiveShard {
     public Room awaitRoomForWideDocuments(long sourceBytes) {
         WideShare.Owner owner = new WideShare.Owner(settings.index(), settings.shard());
         return workshop.memtables().wide().awaitRoom(owner, () -> held().wideBytes(), sourceBytes);
+    }
+
+    @Override
+    public long rewrittenBytes() {
+        return state.rewrittenBytes();
     }
 
     @Override
@@ -258,6 +272,13 @@ final class LuceneShard implements Shard, LiveShard {
                 || workshop.memtables().pressureOn(chargeMemtables(), 0) != MemtableMemory.Pressure.NONE) {
             queueFlush();
         }
+        if (now - mergeDueNanos >= 0) {
+            mergeDueNanos = now + LOOK_FOR_MERGES_EVERY.toNanos();
+            queueMerges(() -> {
+                mergeWhileDue();
+                upkeep.commitIfIdle();
+            });
+        }
     }
 
     private void queueFlush() {
@@ -277,8 +298,13 @@ final class LuceneShard implements Shard, LiveShard {
         flushDueNanos = workshop.nanoTime().getAsLong()
                 + workshop.limits().memtableAge().toNanos();
         chargeMemtables();
+        queueMerges(this::mergeWhileDue);
+    }
+
+    private void queueMerges(IORunnable merges) {
+
         if (mergeSlots.tryAcquire()) {
-            inBackground(workshop.background()::merge, this::mergeWhileDue, mergeSlots::release);
+            inBackground(workshop.background()::merge, merges, mergeSlots::release);
         }
     }
 

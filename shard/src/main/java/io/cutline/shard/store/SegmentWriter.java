@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.core.cpu.Deferrable;
 import io.cutline.core.expr.value.Words;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.Shard;
@@ -124,21 +125,23 @@ final class SegmentWriter implements Closeable {
         return WarmSet.of(cache, settings.index());
     }
 
-    /** Writes it as one segment or more, once it is this shard's turn. */
-    void add(Memtable memtable) throws IOException {
+    /** Writes it as one segment or more, once it is this shard's turn. Rows that no reader from the floor up sees are left out. */
+    void add(Memtable memtable, long floorSeqNo) throws IOException {
         if (segments.isEmpty()) {
             cache.speculate(settings.index(), memtable.mapping(), memtable.bytes());
         }
         long bytes = memtable.bytesToFlush(limits.bufferBytes(), limits.wordBytes());
-        try (Turns.Turn _ = memtable.hasWideDocument() ? flushes.takeAside(bytes) : flushes.take(bytes)) {
-            pace.time(memtable.bytes(), () -> write(memtable));
+        try (Turns.Turn turn = memtable.hasWideDocument() ? flushes.takeAside(bytes) : flushes.take(bytes);
+                Deferrable.Hold _ = Deferrable.hold(turn::isAwaited)) {
+            pace.time(memtable.bytes(), () -> write(memtable, floorSeqNo));
         }
     }
 
-    private void write(Memtable memtable) throws IOException {
+    private void write(Memtable memtable, long floorSeqNo) throws IOException {
         Crowding crowding = new Crowding(limits.wordBytes());
         boolean columns = fieldMemory.hasRoomFor(memtable);
-        for (var entries = memtable.toLucene(crowding, columns); entries.hasNext(); ) {
+        for (var entries = memtable.toLucene(crowding, columns, floorSeqNo); entries.hasNext(); ) {
+            Deferrable.giveWay(() -> false);
             writer.addDocument(entries.next());
             if (crowding.endsSegment()) {
                 writer.flush();

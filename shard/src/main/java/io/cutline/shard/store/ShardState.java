@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.DirectoryReader;
 
 /**
@@ -42,6 +43,7 @@ final class ShardState {
     private volatile Progress progress;
     private volatile Change lastChange;
     private volatile long lastWideBytes;
+    private final AtomicLong rewrittenBytes = new AtomicLong();
     private volatile boolean closed;
 
     /** Memtables that take no more writes, and where the shard stood after the last of them. */
@@ -83,6 +85,10 @@ final class ShardState {
         return new MemtableMemory.Held(bytes, wideBytes);
     }
 
+    long rewrittenBytes() {
+        return rewrittenBytes.get();
+    }
+
     /** What the last entry added in wide documents. */
     long lastWideBytes() {
         return lastWideBytes;
@@ -110,6 +116,7 @@ final class ShardState {
             }
         }
         progress = applier.progress();
+        rewrittenBytes.addAndGet(applier.rewrittenBytes());
         lastChange = applier.lastChange();
         lastWideBytes = view.openMemtable().wideBytes() - wideBefore;
         return results;

@@ -1,11 +1,13 @@
 package io.cutline.shard.store;
 
+import io.cutline.core.cpu.Deferrable;
 import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Segment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.util.IOUtils;
 
@@ -15,6 +17,7 @@ final class Upkeep {
     private final SegmentWriter writer;
     private final Retention retention;
     private final MemtableMemory memory;
+    private final ReentrantLock lock = new ReentrantLock();
     /** What the segments hold. A merge may drop a row only if what superseded it is in them too, or a crash would lose both. */
     private volatile Progress flushed;
 
@@ -31,15 +34,17 @@ final class Upkeep {
         this.committed = flushed;
     }
 
-    synchronized void flush() throws IOException {
-        ShardState.Frozen frozen = state.freeze();
-        for (Memtable memtable : frozen.memtables()) {
-            writer.add(memtable);
+    void flush() throws IOException {
+        try (Deferrable.Hold _ = Deferrable.lock(lock)) {
+            ShardState.Frozen frozen = state.freeze();
+            for (Memtable memtable : frozen.memtables()) {
+                writer.add(memtable, floorOf(frozen.progress()));
+            }
+            if (!frozen.memtables().isEmpty()) {
+                publish();
+            }
+            flushed = frozen.progress();
         }
-        if (!frozen.memtables().isEmpty()) {
-            publish();
-        }
-        flushed = frozen.progress();
     }
 
     /** Runs one merge if one is due, and says whether it did. */
@@ -53,7 +58,9 @@ final class Upkeep {
             Progress durable = flushed;
             boolean merged = writer.merge(acquired.get().segments(), floorOf(durable), durable.expiredThroughMillis());
             if (merged) {
-                publish();
+                try (Deferrable.Hold _ = Deferrable.lock(lock)) {
+                    publish();
+                }
             }
             return merged;
         } finally {
@@ -61,8 +68,23 @@ final class Upkeep {
         }
     }
 
-    synchronized void commit() throws IOException {
-        flush();
+    void commit() throws IOException {
+        try (Deferrable.Hold _ = Deferrable.lock(lock)) {
+            flush();
+            commitFlushed();
+        }
+    }
+
+    /** A shard that takes no writes gets no checkpoint, and its last commit would keep the files that merges have replaced. */
+    void commitIfIdle() throws IOException {
+        try (Deferrable.Hold _ = Deferrable.lock(lock)) {
+            if (state.progress().equals(committed)) {
+                commitFlushed();
+            }
+        }
+    }
+
+    private void commitFlushed() throws IOException {
         Progress progress = flushed;
         if (progress.equals(committed) && !writer.hasUncommittedChanges()) {
             return;
@@ -76,15 +98,18 @@ final class Upkeep {
         committed = progress;
     }
 
-    synchronized void close() throws IOException {
-        writer.close();
+    void close() throws IOException {
+        try (Deferrable.Hold _ = Deferrable.lock(lock)) {
+            writer.close();
+        }
     }
 
     private long floorOf(Progress progress) {
         return Math.min(retention.floor(), progress.maxSeqNo());
     }
 
-    private synchronized void publish() throws IOException {
+    private void publish() throws IOException {
+        assert lock.isHeldByCurrentThread();
         DirectoryReader lucene = writer.open();
         View old;
         try {

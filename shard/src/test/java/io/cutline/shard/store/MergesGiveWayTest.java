@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Deferrable;
 import io.cutline.core.cpu.Priority;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +97,18 @@ class MergesGiveWayTest {
         addSegment();
         assertThat(segments()).isEqualTo(SEGMENTS + 1);
         shard.close();
+    }
+
+    @Test
+    void aCheckpointsFlushGivesWayTooUntilSomebodyWaitsForIt() throws Exception {
+        addDocuments();
+        int waiting = cpu.runnable();
+        FutureTask<Long> checkpoint = new FutureTask<>(this::segments);
+        Thread.ofPlatform().start(new Deferrable(cpu, () -> false, checkpoint));
+        until(() -> cpu.runnable() > waiting || checkpoint.isDone());
+        assertThat(checkpoint).isNotDone();
+        shard.commit();
+        assertThat(checkpoint.get()).isEqualTo(SEGMENTS + 1);
     }
 
     /** A memtable that has been flushed is charged to nothing. */

@@ -11,6 +11,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
+import io.cutline.shard.part.PartsReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -87,6 +88,34 @@ class ShardLifeTest {
     }
 
     @Test
+    void aFlushLeavesOutOnlyTheRowsThatNoLeaseCanSee() throws IOException {
+        one.put(0, 10);
+        one.put(0, 10);
+        one.shard.lease("held", 14, Duration.ofHours(1));
+        one.delete(0, 10);
+        one.background.pass(100);
+        one.shard.commit();
+        try (PartsReader reader = (PartsReader) Scans.open(one.shard, 14)) {
+            assertThat(reader.parts()).singleElement().matches(part -> part.isSealed() && part.rows() == 15);
+        }
+        assertThat(one.rows(ALL, 14)).hasSize(10);
+        assertThat(one.shard.openReader(13)).isEqualTo(new Shard.Opened.Expired(14));
+    }
+
+    @Test
+    void anIdleShardGivesBackTheSpaceOfItsGarbage() throws IOException {
+        one.put(0, 2000);
+        one.delete(0, 2000);
+        one.logTime(Duration.ofMinutes(12));
+        one.shard.commit();
+        for (int second = 0; second < 200; second++) {
+            one.background.pass(1);
+            one.background.runAll();
+        }
+        assertThat(files()).singleElement().asString().contains("segments_");
+    }
+
+    @Test
     void aTombstoneLastsTenMinutesAndThenEverythingLeavesTheDisk() throws IOException {
         one.put(0, 2000);
         one.delete(0, 2000);
@@ -137,8 +166,8 @@ class ShardLifeTest {
             merger.start();
             // Having merged, it waits for the commit to end before it serves the result.
             await().atMost(Duration.ofMinutes(1))
-                    .until(() -> merger.getState() == Thread.State.BLOCKED
-                            && merger.getStackTrace()[0].getMethodName().equals("publish"));
+                    .until(() -> merger.getState() == Thread.State.WAITING
+                            && List.of(merger.getStackTrace()).toString().matches(".*Deferrable.lock.*Upkeep.merge.*"));
         };
         one.shard.commit();
         merger.join();
