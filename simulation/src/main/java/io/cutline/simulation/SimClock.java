@@ -5,6 +5,7 @@ import java.time.Duration;
 /** One process's monotonic clock. It starts at any reading, and may drift, stall or jump ahead. */
 public final class SimClock {
     private final Simulation simulation;
+    private final long id;
     private long readingAtChange;
     private long trueNanosAtChange;
     private double rate = 1;
@@ -12,7 +13,13 @@ public final class SimClock {
     SimClock(Simulation simulation) {
         this.simulation = simulation;
         readingAtChange = simulation.random().nextLong(-(1L << 50), 1L << 50);
+        id = readingAtChange;
         trueNanosAtChange = simulation.nowNanos();
+    }
+
+    /** Tells it from other processes' clocks. */
+    public long id() {
+        return id;
     }
 
     public long nanoTime() {

@@ -93,10 +93,12 @@ public final class SimNetwork {
         } else if (!isBlocked(from, to) && random.nextDouble() >= lossChance) {
             long spike =
                     random.nextDouble() < spikeChance ? (long) (random.nextExponential() * meanSpike.toNanos()) : 0;
-            long slowness = slowNodes
-                    .getOrDefault(from, Duration.ZERO)
-                    .plus(slowLinks.getOrDefault(new Link(from, to), Duration.ZERO))
-                    .toNanos();
+            long slowness = slowNodes.isEmpty() && slowLinks.isEmpty()
+                    ? 0
+                    : slowNodes
+                            .getOrDefault(from, Duration.ZERO)
+                            .plus(slowLinks.getOrDefault(new Link(from, to), Duration.ZERO))
+                            .toNanos();
             simulation.afterNanos(
                     random.nextLong(100_000, 700_000) + spike + slowness + stallNanos(new Link(from, to)), arrival);
         }

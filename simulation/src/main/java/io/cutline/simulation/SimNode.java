@@ -10,19 +10,30 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
-/** One simulated process. Messages really are encoded, and timers run on true time even where the clock errs. */
+/**
+ * One simulated process. Messages really are encoded, and timers run on true time even where the clock errs. Its work takes no time,
+ * unless it {@link #runOn runs on} a core.
+ */
 public final class SimNode implements Scheduler, Transport {
     private enum State {
         RUNNING,
         PAUSED,
         CRASHED
+    }
+
+    /** Is told of each reply before its caller is. */
+    public interface Replies {
+        /** @param peerNanos what the peer's clock read as it replied */
+        void heard(SimNode peer, Rpc<?, ?> rpc, long sentNanos, long peerNanos);
     }
 
     private final Simulation simulation;
@@ -35,6 +46,11 @@ public final class SimNode implements Scheduler, Transport {
     private long calls;
     private long repliedBytes;
     private State state = State.RUNNING;
+    private Optional<SimCore> core = Optional.empty();
+    private Replies replies = (_, _, _, _) -> {};
+    private Consumer<String> closures = _ -> {};
+    /** On a core, the calls that have reached it and are not yet answered, with their callers. */
+    private final Map<CompletableFuture<?>, SimNode> unanswered = new LinkedHashMap<>();
 
     SimNode(Simulation simulation, String name) {
         this.simulation = simulation;
@@ -44,6 +60,20 @@ public final class SimNode implements Scheduler, Transport {
 
     public SimClock clock() {
         return clock;
+    }
+
+    /** From now on its timers and messages wait for the core, and each message is charged for. */
+    public void runOn(SimCore own) {
+        core = Optional.of(own);
+    }
+
+    public void tellOfReplies(Replies listener) {
+        replies = listener;
+    }
+
+    /** The listener is told of each peer that is {@link #kill killed}. */
+    public void tellOfClosures(Consumer<String> listener) {
+        closures = listener;
     }
 
     /** How many calls this process has made or handled. */
@@ -80,6 +110,16 @@ public final class SimNode implements Scheduler, Transport {
         state = State.CRASHED;
     }
 
+    /** As {@link #crash}, for a process on a core whose machine lives on, and so closes its connections. */
+    public void kill() {
+        crash();
+        unanswered.forEach((reply, caller) ->
+                caller.receive(name, () -> reply.completeExceptionally(new NoReply(name, "the connection closed"))));
+        unanswered.clear();
+        peers.forEach(peer ->
+                simulation.node(peer).ifPresent(node -> node.receive(name, () -> node.closures.accept(name))));
+    }
+
     public void pause() {
         if (state == State.RUNNING) {
             state = State.PAUSED;
@@ -89,7 +129,7 @@ public final class SimNode implements Scheduler, Transport {
     public void resume() {
         if (state == State.PAUSED) {
             state = State.RUNNING;
-            heldByPause.forEach(this::execute);
+            heldByPause.forEach(task -> simulation.afterNanos(0, () -> runInTurn(task)));
             heldByPause.clear();
         }
     }
@@ -112,8 +152,20 @@ public final class SimNode implements Scheduler, Transport {
     @Override
     public Timer schedule(Duration delay, Runnable task) {
         AtomicReference<Runnable> pending = new AtomicReference<>(task);
-        simulation.after(delay, () -> runNow(() -> pending.get().run()));
-        return () -> pending.set(() -> {});
+        Timer due = simulation.afterNanos(
+                delay.toNanos(), () -> runInTurn(() -> pending.get().run()));
+        return () -> {
+            pending.set(() -> {});
+            due.cancel();
+        };
+    }
+
+    private void runInTurn(Runnable task) {
+        if (core.isPresent()) {
+            core.get().inTurn(() -> runNow(task));
+        } else {
+            runNow(task);
+        }
     }
 
     private void runNow(Runnable task) {
@@ -142,10 +194,11 @@ public final class SimNode implements Scheduler, Transport {
         byte[] encoded = rpc.request().encode(request);
         Timer timer = schedule(timeout, () -> reply.completeExceptionally(new NoReply(node, "timed out")));
         reply.whenComplete((_, _) -> timer.cancel());
-        simulation.network().send(name, node, () -> {
+        long sentNanos = nanoTime();
+        send(node, rpc.lane(), encoded.length, () -> {
             Optional<SimNode> peer = simulation.node(node).filter(found -> !found.hasCrashed());
             if (peer.isPresent()) {
-                peer.get().runNow(() -> peer.get().handle(this, rpc, encoded, reply));
+                peer.get().arrive(new Call<>(this, rpc, encoded, reply, sentNanos));
             } else {
                 receive(node, () -> reply.completeExceptionally(new NoReply(node, "connection refused")));
             }
@@ -153,10 +206,44 @@ public final class SimNode implements Scheduler, Transport {
         return reply;
     }
 
-    private <Q, R> void handle(SimNode caller, Rpc<Q, R> rpc, byte[] request, CompletableFuture<R> reply) {
+    private record Call<Q, R>(
+            SimNode caller, Rpc<Q, R> rpc, byte[] request, CompletableFuture<R> reply, long sentNanos) {}
+
+    private void send(String to, Rpc.Lane lane, int bytes, Runnable arrival) {
+        if (core.isPresent() && !to.equals(name)) {
+            core.get().send(to, lane, bytes, () -> simulation.network().send(name, to, arrival));
+        } else {
+            simulation.network().send(name, to, arrival);
+        }
+    }
+
+    private void take(String from, Rpc.Lane lane, int bytes, Runnable task) {
+        runInTurn(() -> {
+            if (core.isPresent() && !from.equals(name)) {
+                core.get().payFor(lane, bytes);
+            }
+            task.run();
+        });
+    }
+
+    private void tell(SimNode peer, Rpc.Lane lane, int bytes, Runnable task) {
+        send(peer.name, lane, bytes, () -> peer.take(name, lane, bytes, task));
+    }
+
+    private void arrive(Call<?, ?> call) {
+        if (core.isPresent()) {
+            unanswered.put(call.reply(), call.caller());
+        }
+        take(call.caller().name, call.rpc().lane(), call.request().length, () -> handle(call));
+    }
+
+    private <Q, R> void handle(Call<Q, R> call) {
+        SimNode caller = call.caller();
+        Rpc<Q, R> rpc = call.rpc();
+        CompletableFuture<R> reply = call.reply();
         long stallNanos = stalledUntilNanos.getOrDefault(rpc.lane(), 0L) - simulation.nowNanos();
         if (stallNanos > 0) {
-            schedule(Duration.ofNanos(stallNanos), () -> handle(caller, rpc, request, reply));
+            schedule(Duration.ofNanos(stallNanos), () -> handle(call));
             return;
         }
         count(caller.name);
@@ -166,21 +253,30 @@ public final class SimNode implements Scheduler, Transport {
             caller.receive(name, () -> reply.completeExceptionally(new NoReply(name, "not serving " + rpc.name())));
             return;
         }
-        CompletableFuture<R> answer = start(handler, caller.name, rpc.request().decode(request));
+        CompletableFuture<R> answer = start(handler, caller.name, rpc.request().decode(call.request()));
         reply.whenComplete((_, _) -> {
+            unanswered.remove(reply);
             if (reply.isCancelled()) {
-                receive(caller.name, () -> answer.cancel(false));
+                caller.tell(this, Rpc.Lane.CONTROL, 0, () -> answer.cancel(false));
             }
         });
         answer.whenComplete((value, failure) -> {
             if (failure == null) {
                 byte[] encoded = rpc.reply().encode(value);
                 repliedBytes += encoded.length;
-                caller.receive(name, () -> reply.complete(rpc.reply().decode(encoded)));
+                long repliedNanos = nanoTime();
+                tell(caller, rpc.lane(), encoded.length, () -> {
+                    if (!reply.isDone() && !caller.name.equals(name)) {
+                        caller.replies.heard(this, rpc, call.sentNanos(), repliedNanos);
+                    }
+                    reply.complete(rpc.reply().decode(encoded));
+                });
             } else {
                 CutlineException coded = CutlineException.of(failure);
-                caller.receive(
-                        name,
+                tell(
+                        caller,
+                        Rpc.Lane.CONTROL,
+                        0,
                         () -> reply.completeExceptionally(
                                 new CutlineException(coded.code(), coded.getMessage(), coded)));
             }

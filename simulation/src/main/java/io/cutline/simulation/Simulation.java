@@ -1,7 +1,7 @@
 package io.cutline.simulation;
 
+import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -13,16 +13,55 @@ import java.util.random.RandomGenerator;
 
 /** True time, which no node can read, and the events that are due. */
 public final class Simulation {
-    private record Event(long atNanos, long order, Runnable task) {}
+    private final class Event implements Comparable<Event>, Scheduler.Timer {
+        final long atNanos;
+        final long order = scheduled++;
+        /** Null once it has run or was cancelled. */
+        Runnable task;
 
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
+        Event(long atNanos, Runnable task) {
+            this.atNanos = atNanos;
+            this.task = task;
+        }
+
+        @Override
+        public int compareTo(Event other) {
+            return atNanos != other.atNanos ? Long.compare(atNanos, other.atNanos) : Long.compare(order, other.order);
+        }
+
+        /** Most events are the timeouts of calls that were answered, and would otherwise fill the queue. */
+        @Override
+        public void cancel() {
+            if (task != null) {
+                task = null;
+                if (++cancelled > MANY + events.size() / 2) {
+                    events.removeIf(event -> event.task == null);
+                    cancelled = 0;
+                }
+            }
+        }
+
+        void run() {
+            Runnable due = task;
+            task = null;
+            if (due == null) {
+                cancelled--;
+            } else {
+                due.run();
+            }
+        }
+    }
+
+    private static final int MANY = 1000;
+
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final Map<String, SimNode> nodes = new HashMap<>();
     private final Map<String, Long> callsByName = new TreeMap<>();
     private final RandomGenerator random;
     private final SimNetwork network;
     private long nowNanos;
     private long scheduled;
+    private int cancelled;
 
     public Simulation(long seed) {
         random = new SplittableRandom(seed);
@@ -72,8 +111,10 @@ public final class Simulation {
         afterNanos(delay.toNanos(), task);
     }
 
-    void afterNanos(long delayNanos, Runnable task) {
-        events.add(new Event(nowNanos + Math.max(delayNanos, 0), scheduled++, task));
+    Scheduler.Timer afterNanos(long delayNanos, Runnable task) {
+        Event event = new Event(nowNanos + Math.max(delayNanos, 0), task);
+        events.add(event);
+        return event;
     }
 
     public void run(Duration duration) {
@@ -84,13 +125,13 @@ public final class Simulation {
     public boolean runUntil(BooleanSupplier condition, Duration limit) {
         long endNanos = nowNanos + limit.toNanos();
         while (!condition.getAsBoolean()) {
-            if (events.isEmpty() || events.peek().atNanos() > endNanos) {
+            if (events.isEmpty() || events.peek().atNanos > endNanos) {
                 nowNanos = endNanos;
                 return false;
             }
             Event next = events.remove();
-            nowNanos = next.atNanos();
-            next.task().run();
+            nowNanos = next.atNanos;
+            next.run();
         }
         return true;
     }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -77,9 +78,16 @@ public final class LedgerChecks {
     private final Supplier<Optional<String>> metadataLeader;
     private volatile Optional<Heard> heard = Optional.empty();
     private CompletableFuture<?> call = CompletableFuture.completedFuture(null);
-    private long askedNanos = BootClock.nanoTime() - GAP_NANOS;
+    private final LongSupplier clock;
+    private long askedNanos;
 
     public LedgerChecks(Transport transport, Catalog catalog, Supplier<Optional<String>> metadataLeader) {
+        this(transport, catalog, metadataLeader, BootClock::nanoTime);
+    }
+
+    LedgerChecks(Transport transport, Catalog catalog, Supplier<Optional<String>> metadataLeader, LongSupplier clock) {
+        this.clock = clock;
+        askedNanos = clock.getAsLong() - GAP_NANOS;
         this.transport = transport;
         this.catalog = catalog;
         this.metadataLeader = metadataLeader;
@@ -103,7 +111,7 @@ public final class LedgerChecks {
 
     /** Called again and again by whoever needs a newer answer. Never waits. */
     synchronized void ask() {
-        long now = BootClock.nanoTime();
+        long now = clock.getAsLong();
         Optional<String> leader = metadataLeader.get();
         if (leader.isEmpty() || now - askedNanos < (call.isDone() ? GAP_NANOS : ASK_AGAIN_NANOS)) {
             return;

@@ -2,6 +2,7 @@ package io.cutline.net.health;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Optional;
 
@@ -89,9 +90,15 @@ final class RoundTrips {
     }
 
     Spread spread(long nowNanos) {
-        long[] sorted =
-                pings.stream().mapToLong(ping -> ping.nanos(nowNanos)).sorted().toArray();
-        long answers = pings.stream().filter(Ping::wasAnswered).count();
+        // Every tick asks this of every peer.
+        long[] sorted = new long[pings.size()];
+        int count = 0;
+        int answers = 0;
+        for (Ping ping : pings) {
+            sorted[count++] = ping.nanos(nowNanos);
+            answers += ping.wasAnswered() ? 1 : 0;
+        }
+        Arrays.sort(sorted);
         // Pings that are out make way for new ones. By those alone a link that stands still would never look slower
         // than a busy one.
         long silentNanos = answers > 0

@@ -67,9 +67,11 @@ final class Stalls {
     }
 
     private int countWithin(long nanos, long nowNanos) {
-        return stalls.stream()
-                .filter(stall -> nowNanos - stall.endedNanos() <= nanos)
-                .mapToInt(Stall::weight)
-                .sum();
+        return stalls.isEmpty()
+                ? 0
+                : stalls.stream()
+                        .filter(stall -> nowNanos - stall.endedNanos() <= nanos)
+                        .mapToInt(Stall::weight)
+                        .sum();
     }
 }

@@ -1,0 +1,108 @@
+package io.cutline.exec.scale;
+
+import io.cutline.core.rpc.Rpc;
+import io.cutline.raft.CallingRaft;
+import io.cutline.simulation.SimCore;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+
+/** A virtual machine of one core, whose network is a tunnel on that core. The prices are fitted to results/thousand-nodes.txt. */
+public final class SmallMachine implements SimCore.Tariff {
+    /** A third of the machines take this much longer over everything. */
+    private static final double SLOW = 1.5;
+
+    /** Long work shares the core with the rest, in slices. */
+    private static final long SLICE_NANOS = 2_000_000;
+
+    /** An assumption: a process that starts again is this much slower at first, and less so with each call. */
+    private static final double COLDNESS = 4;
+
+    private static final double CALLS_TO_WARM = 5000;
+
+    /** Above this many machines, the path to a peer closes when it is idle. */
+    private static final int MOST_WITH_LASTING_PATHS = 256;
+
+    final String name;
+    final Map<UUID, CallingRaft.Disk> disks = new HashMap<>();
+    private final Simulation sim;
+    private final SimCore core;
+    private final boolean pathsClose;
+    private SimNode process;
+    private boolean cold;
+
+    SmallMachine(Simulation sim, String name, int among) {
+        this.sim = sim;
+        this.name = name;
+        pathsClose = among > MOST_WITH_LASTING_PATHS;
+        double slowness = sim.random().nextInt(3) == 0 ? SLOW : 1;
+        core = new SimCore(
+                sim,
+                this,
+                () -> cold
+                        ? slowness * (1 + COLDNESS * Math.exp((double) -process.calls() / CALLS_TO_WARM))
+                        : slowness);
+    }
+
+    @Override
+    public long messageNanos(Rpc.Lane lane, int bytes) {
+        long bothWays = switch (lane) {
+            case CONTROL -> 750_000;
+            case WRITE -> 1_100_000;
+            case QUERY, BULK -> 1_200_000;
+        };
+        return bothWays / 2 + 10L * bytes;
+    }
+
+    @Override
+    public long coldPathNanos(long idleNanos) {
+        return pathsClose && idleNanos > 30_000_000_000L ? 30_000_000 : 0;
+    }
+
+    void start(boolean uncompiled) {
+        cold = uncompiled;
+        process = sim.start(name);
+        process.clock().runAt(1 + sim.random().nextDouble(-15e-6, 15e-6));
+        process.runOn(core);
+        // Timers and the system, collections, and the rare stalls of a virtual machine.
+        recur(Duration.ofMillis(30), () -> (long) (2e6 * sim.random().nextExponential()));
+        recur(Duration.ofSeconds(12), () -> sim.random().nextLong(10_000_000, 30_000_000));
+        recur(Duration.ofMinutes(20), () -> sim.random().nextLong(50_000_000, 250_000_000));
+    }
+
+    private void recur(Duration meanGap, LongSupplier nanos) {
+        process.schedule(Duration.ofNanos((long) (sim.random().nextExponential() * (double) meanGap.toNanos())), () -> {
+            core.spend(nanos.getAsLong());
+            recur(meanGap, nanos);
+        });
+    }
+
+    public SimNode process() {
+        return process;
+    }
+
+    long busyNanos() {
+        return core.busyNanos();
+    }
+
+    /** Charges the task that is running. */
+    public void spend(long nanos) {
+        core.spend(nanos);
+    }
+
+    /** Works for that long, by turns with the machine's other tasks. */
+    public void compute(Duration work, Runnable then) {
+        process.schedule(Duration.ZERO, () -> {
+            if (work.isPositive()) {
+                core.spend(Math.min(SLICE_NANOS, work.toNanos()));
+                compute(work.minusNanos(SLICE_NANOS), then);
+            } else {
+                then.run();
+            }
+        });
+    }
+}

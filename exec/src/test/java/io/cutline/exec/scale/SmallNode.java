@@ -1,0 +1,103 @@
+package io.cutline.exec.scale;
+
+import io.cutline.cluster.NodeConfig;
+import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.data.ModelGroups;
+import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.meta.MetadataService;
+import io.cutline.cluster.meta.StateKeeper;
+import io.cutline.cut.CutService;
+import io.cutline.net.health.Detours;
+import io.cutline.net.health.PeerHealth;
+import io.cutline.net.health.SecondClock;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.History;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.net.transport.ClockReading;
+import io.cutline.raft.CallingRaft;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** One process, wired as a real node is. */
+final class SmallNode {
+    /** To decode a new state of the metadata, store it and act on it. */
+    private static final long NANOS_PER_LISTED_NODE = 10_000;
+
+    final SmallMachine machine;
+    final SimNode process;
+    final MetadataClient catalog;
+    final MetadataService metadata;
+    final Documents documents;
+    final CutService cuts;
+    final ModelScans scans;
+
+    SmallNode(SmallCluster cluster, SmallMachine machine, NodeInfo self) {
+        this.machine = machine;
+        process = machine.process();
+        Simulation sim = cluster.sim;
+        PeerHealth health = new PeerHealth(process, process);
+        Detours detours = new Detours(health.transport(), process, health, this::state);
+        SecondClock secondClock =
+                new SecondClock(health, process, () -> Instant.EPOCH.plusNanos(sim.nowNanos()), this::state);
+        process.tellOfReplies((peer, rpc, sentNanos, peerNanos) ->
+                secondClock.hear(new ClockReading(peer.self(), peer.clock().id(), rpc, sentNanos, peerNanos)));
+        catalog = new MetadataClient(
+                self,
+                detours.withoutPings(),
+                process,
+                secondClock,
+                () -> Optional.of(cluster.voters),
+                () -> Duration.ZERO,
+                () -> false,
+                new Keeper());
+        catalog.listen(health::see);
+        CallingRaft raft = new CallingRaft(process, health, sim.random(), machine.disks);
+        // The model of Raft cannot move a replica, so none is rebuilt.
+        metadata = new MetadataService(
+                detours, raft, process, Duration.ofHours(1), NodeConfig.WRITE_LEASE, sim.random(), StateKeeper.NONE);
+        if (cluster.voters.isOn(self.name())) {
+            try {
+                metadata.open(cluster.folder, cluster.voters, _ -> {});
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        ModelGroups groups = new ModelGroups(sim, machine, detours, raft, catalog, cluster.truths);
+        groups.ledger().serving(() -> CompletableFuture.completedFuture(metadata.current()), CutService::floorsIn);
+        documents = new Documents(detours, process, health, catalog);
+        cuts = new CutService(
+                detours, process, health, catalog, metadata, groups, (_, _, _) -> Optional.empty(), sim.random());
+        scans = new ModelScans(machine, health, catalog, groups, cluster.shape.branching());
+        cuts.start();
+        catalog.start(_ -> true, () -> true, health::watch);
+    }
+
+    ClusterState state() {
+        return catalog.state();
+    }
+
+    /** Gives each new leader's roll call something to hear. */
+    private final class Keeper implements StateKeeper {
+        private History.Point newest = History.Point.ORIGIN;
+
+        @Override
+        public History.Point witnessed() {
+            return newest;
+        }
+
+        @Override
+        public CompletableFuture<Void> keep(ClusterState state) {
+            CompletableFuture<Void> kept = new CompletableFuture<>();
+            newest = state.ancestry().tip();
+            machine.compute(
+                    Duration.ofNanos(NANOS_PER_LISTED_NODE * state.nodes().size()), () -> kept.complete(null));
+            return kept;
+        }
+    }
+}
