@@ -13,6 +13,8 @@ public enum ErrorCode {
     UNMAPPED_FIELD("22P02", 400, "strict_dynamic_mapping_exception"),
     @Tag(91)
     ALIAS_NOT_FOUND("42P01", 404, "aliases_not_found_exception"),
+    @Tag(92)
+    TEMPLATE_NOT_FOUND("42704", 404, "index_template_missing_exception"),
     @Tag(2)
     BAD_INDEX_NAME("42602", 400, "invalid_index_name_exception"),
     @Tag(3)

@@ -20,6 +20,28 @@ record Program(int exitCode, String output) {
         return new Program(process.onExit().join().exitValue(), output);
     }
 
+    static String ofJdk(String tool) {
+        return Path.of(System.getProperty("java.home"), "bin", tool).toString();
+    }
+
+    /** Fetches what the pom in that folder of {@code src/test} lists, and gives the class path. */
+    static String jarsOf(String folder) throws IOException {
+        Path jars = HOME.resolve("acceptance/target").resolve(folder);
+        String pom = HOME + "/acceptance/src/test/" + folder + "/pom.xml";
+        run(
+                        Map.of(),
+                        "mvn",
+                        "-B",
+                        "-q",
+                        "-f",
+                        pom,
+                        "dependency:copy-dependencies",
+                        "-Dmdep.prependGroupId",
+                        "-DoutputDirectory=" + jars)
+                .require();
+        return jars + "/*";
+    }
+
     static boolean isInstalled(String name) throws IOException {
         return run(Map.of(), "sh", "-c", "command -v " + name).exitCode() == 0;
     }

@@ -5,33 +5,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 
 /** One OpenSearch node in a process of its own, from the jars that Maven fetches. It ends with this process at the latest. */
 record RealOpenSearch(Process process, String address) implements AutoCloseable {
     private static final Path SOURCES = Program.HOME.resolve("acceptance/src/test/opensearch");
-    private static final Path JARS = Program.HOME.resolve("acceptance/target/opensearch");
 
     static RealOpenSearch start(Path home) throws IOException, InterruptedException {
-        String pom = SOURCES.resolve("pom.xml").toString();
-        Program.run(
-                        Map.of(),
-                        "mvn",
-                        "-B",
-                        "-q",
-                        "-f",
-                        pom,
-                        "dependency:copy-dependencies",
-                        "-Dmdep.prependGroupId",
-                        "-DoutputDirectory=" + JARS)
-                .require();
         Path log = home.resolve("output");
         Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        Program.ofJdk("java"),
                         "-Xmx512m",
                         "-XX:TieredStopAtLevel=1",
                         "-cp",
-                        JARS + "/*",
+                        Program.jarsOf("opensearch"),
                         SOURCES.resolve("OpenSearch.java").toString(),
                         home.toString())
                 .redirectErrorStream(true)

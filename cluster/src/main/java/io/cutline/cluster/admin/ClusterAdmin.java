@@ -21,6 +21,7 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.Health;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.IndexTemplate;
 import io.cutline.raft.RaftReplica;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -107,6 +108,30 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             }
             awaitOpen(name);
         });
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitOpen(String name, Duration timeout) {
+        return run(() -> {
+            metadata.syncPatiently().get();
+            openWithin(name, timeout);
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<IndexTemplate>> templatesFor(String index) {
+        return supply(
+                () -> IndexTemplate.applying(metadata.syncPatiently().get().templates(), index));
+    }
+
+    @Override
+    public CompletableFuture<Void> putTemplate(IndexTemplate template, boolean onlyIfNew) {
+        return run(() -> change(new Command.PutTemplate(template, onlyIfNew)));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTemplate(String name, boolean legacy) {
+        return run(() -> change(new Command.DeleteTemplate(name, legacy)));
     }
 
     @Override
@@ -420,14 +445,18 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     private IndexInfo awaitOpen(String name) throws InterruptedException, ExecutionException {
+        openWithin(name, OPEN_LIMIT);
+        return metadata.spread(metadata.state().version()).get().requireIndex(name);
+    }
+
+    private void openWithin(String name, Duration limit) throws InterruptedException {
         long start = System.nanoTime();
         while (!metadata.state().requireIndex(name).open()) {
-            if (System.nanoTime() - start > OPEN_LIMIT.toNanos()) {
+            if (System.nanoTime() - start > limit.toNanos()) {
                 throw IndexInfo.notOpen(name);
             }
             Thread.sleep(LOOK_EVERY);
         }
-        return metadata.spread(metadata.state().version()).get().requireIndex(name);
     }
 
     /**

@@ -17,8 +17,10 @@ import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.History;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexTemplate;
 import io.cutline.net.state.LastServed;
 import io.cutline.net.state.NodeInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -313,6 +315,30 @@ public sealed interface Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
             return Aliases.change(state, changes);
+        }
+    }
+
+    @Tag(23)
+    record PutTemplate(IndexTemplate template, boolean onlyIfNew) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            if (onlyIfNew
+                    && state.templates().stream().anyMatch(old -> old.isNamed(template.name(), template.legacy()))) {
+                throw ErrorCode.BAD_REQUEST.error("index template [", template.name(), "] already exists");
+            }
+            return state.withTemplates(template.addTo(state.templates()));
+        }
+    }
+
+    @Tag(24)
+    record DeleteTemplate(String name, boolean legacy) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            List<IndexTemplate> left = new ArrayList<>(state.templates());
+            if (!left.removeIf(template -> template.isNamed(name, legacy))) {
+                throw ErrorCode.TEMPLATE_NOT_FOUND.error("no such template [", name, "]");
+            }
+            return state.withTemplates(left);
         }
     }
 

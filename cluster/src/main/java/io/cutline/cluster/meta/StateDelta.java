@@ -8,6 +8,7 @@ import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.History;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexTemplate;
 import io.cutline.net.state.LastServed;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.Role;
@@ -46,7 +47,8 @@ record StateDelta(
         @Added(tag = 3) Optional<Fences> fences,
         @Added(tag = 6) Optional<History> history,
         @Added(tag = 7) Optional<List<History.Reign>> reigns,
-        @Added(tag = 8) Optional<List<LastServed>> lastServed) {
+        @Added(tag = 8) Optional<List<LastServed>> lastServed,
+        @Added(tag = 9) Optional<List<IndexTemplate>> templates) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -73,7 +75,8 @@ record StateDelta(
                 to.past().map(history -> history.withReigns(List.of())),
                 Optional.of(to.history().reigns())
                         .filter(reigns -> !reigns.equals(from.history().reigns())),
-                Optional.of(to.lastServed()).filter(notes -> !notes.equals(from.lastServed())));
+                Optional.of(to.lastServed()).filter(notes -> !notes.equals(from.lastServed())),
+                Optional.of(to.templates()).filter(all -> !all.equals(from.templates())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -114,6 +117,7 @@ record StateDelta(
                 fences.or(from::fencing),
                 history.map(
                         known -> known.withReigns(reigns.orElse(from.history().reigns()))),
-                lastServed.orElse(from.lastServed()));
+                lastServed.orElse(from.lastServed()),
+                templates.orElse(from.templates()));
     }
 }

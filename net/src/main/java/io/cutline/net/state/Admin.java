@@ -26,6 +26,17 @@ public interface Admin {
      */
     CompletableFuture<Void> deleteIndex(String name);
 
+    /** Completes when an index that is being created takes writes, or fails with UNAVAILABLE after the timeout. */
+    CompletableFuture<Void> awaitOpen(String name, Duration timeout);
+
+    /** Those that are {@link IndexTemplate#applying} to a new index, of all that were acknowledged before this call. */
+    CompletableFuture<List<IndexTemplate>> templatesFor(String index);
+
+    /** Replaces the one of its name, unless it has to be new. */
+    CompletableFuture<Void> putTemplate(IndexTemplate template, boolean onlyIfNew);
+
+    CompletableFuture<Void> deleteTemplate(String name, boolean legacy);
+
     /** Adds the fields that the index lacks. Every write sent afterwards is checked against them. */
     CompletableFuture<Void> putMapping(String index, Mapping added);
 

@@ -35,7 +35,8 @@ public record ClusterState(
         @Added(tag = 2) Map<String, Role> roles,
         @Added(tag = 3) Optional<Fences> fencing,
         @Added(tag = 6) Optional<History> past,
-        @Added(tag = 7) List<LastServed> lastServed) {
+        @Added(tag = 7) List<LastServed> lastServed,
+        @Added(tag = 8) List<IndexTemplate> templates) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
     private static final int DELETIONS_REMEMBERED = 500;
 
@@ -45,6 +46,7 @@ public record ClusterState(
         users = Collections.unmodifiableMap(new TreeMap<>(users));
         deletions = Collections.unmodifiableMap(new TreeMap<>(deletions));
         deleted = List.copyOf(deleted);
+        templates = List.copyOf(templates);
         roles = Collections.unmodifiableMap(new TreeMap<>(roles));
         fencing = fencing.filter(fences -> !fences.equals(Fences.NONE));
     }
@@ -62,6 +64,7 @@ public record ClusterState(
                 Map.of(),
                 Optional.empty(),
                 Optional.empty(),
+                List.of(),
                 List.of());
     }
 
@@ -262,27 +265,77 @@ public record ClusterState(
                 roles,
                 fencing,
                 Optional.of(history),
-                lastServed);
+                lastServed,
+                templates);
     }
 
     public ClusterState withLastServed(List<LastServed> notes) {
         return new ClusterState(
-                version, nodes, indices, metadata, users, deletions, deleted, roles, fencing, past, notes);
+                version, nodes, indices, metadata, users, deletions, deleted, roles, fencing, past, notes, templates);
+    }
+
+    public ClusterState withTemplates(List<IndexTemplate> newTemplates) {
+        return new ClusterState(
+                version,
+                nodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                newTemplates);
     }
 
     public ClusterState withVoters(GroupInfo voters) {
         return new ClusterState(
-                version, nodes, indices, voters, users, deletions, deleted, roles, fencing, past, lastServed);
+                version,
+                nodes,
+                indices,
+                voters,
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates);
     }
 
     public ClusterState withVersion(long newVersion) {
         return new ClusterState(
-                newVersion, nodes, indices, metadata, users, deletions, deleted, roles, fencing, past, lastServed);
+                newVersion,
+                nodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
         return new ClusterState(
-                version, newNodes, indices, metadata, users, deletions, deleted, roles, fencing, past, lastServed);
+                version,
+                newNodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates);
     }
 
     /** As {@link #withNodes}, and it remembers the leases of the processes that cease to be listed as up. */
@@ -293,7 +346,18 @@ public record ClusterState(
 
     public ClusterState withRoles(Map<String, Role> newRoles) {
         return new ClusterState(
-                version, nodes, indices, metadata, users, deletions, deleted, newRoles, fencing, past, lastServed);
+                version,
+                nodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                newRoles,
+                fencing,
+                past,
+                lastServed,
+                templates);
     }
 
     public ClusterState withEachIndex(UnaryOperator<IndexInfo> change) {
@@ -308,7 +372,8 @@ public record ClusterState(
                 roles,
                 fencing,
                 past,
-                lastServed);
+                lastServed,
+                templates);
     }
 
     public ClusterState withFences(Fences fences) {
@@ -323,7 +388,8 @@ public record ClusterState(
                 roles,
                 Optional.of(fences),
                 past,
-                lastServed);
+                lastServed,
+                templates);
     }
 
     /** For metadata that goes on from here although it may have gone further: it may have revoked any right, and listed any process. */
@@ -335,14 +401,36 @@ public record ClusterState(
 
     public ClusterState withUsers(Map<String, User> newUsers) {
         return new ClusterState(
-                version, nodes, indices, metadata, newUsers, deletions, deleted, roles, fencing, past, lastServed);
+                version,
+                nodes,
+                indices,
+                metadata,
+                newUsers,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates);
     }
 
     public ClusterState withIndex(IndexInfo index) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.put(index.name(), index);
         return new ClusterState(
-                version, nodes, changed, metadata, users, deletions, deleted, roles, fencing, past, lastServed);
+                version,
+                nodes,
+                changed,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {
@@ -353,7 +441,7 @@ public record ClusterState(
                 .toList();
         List<UUID> last = all.subList(Math.max(0, all.size() - DELETIONS_REMEMBERED), all.size());
         return new ClusterState(
-                version, nodes, indices, metadata, users, changed, last, roles, fencing, past, lastServed);
+                version, nodes, indices, metadata, users, changed, last, roles, fencing, past, lastServed, templates);
     }
 
     /**
@@ -364,7 +452,7 @@ public record ClusterState(
         List<UUID> kept = new ArrayList<>(deleted);
         deletions.values().stream().filter(overridden).map(Deletion::index).forEach(kept::remove);
         return new ClusterState(
-                version, nodes, indices, metadata, users, deletions, kept, roles, fencing, past, lastServed);
+                version, nodes, indices, metadata, users, deletions, kept, roles, fencing, past, lastServed, templates);
     }
 
     /** Without the index of this name, or its deletion. */
@@ -379,7 +467,18 @@ public record ClusterState(
         Map<String, Deletion> pending = new TreeMap<>(deletions);
         pending.keySet().removeIf(names.negate());
         return new ClusterState(
-                version, nodes, changed, metadata, users, pending, deleted, roles, fencing, past, lastServed);
+                version,
+                nodes,
+                changed,
+                metadata,
+                users,
+                pending,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -401,6 +500,7 @@ public record ClusterState(
                 roles,
                 fencing,
                 past,
-                lastServed);
+                lastServed,
+                templates);
     }
 }

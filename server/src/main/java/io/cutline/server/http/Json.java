@@ -1,6 +1,7 @@
 package io.cutline.server.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -33,6 +34,31 @@ public final class Json {
 
     public static ObjectNode object() {
         return MAPPER.createObjectNode();
+    }
+
+    /** No text at all is an empty object. */
+    public static ObjectNode parse(byte[] text, String name) {
+        try (JsonParser parser = newParsers().createParser(text)) {
+            JsonNode tree = MAPPER.readTree(parser);
+            return tree == null ? object() : asObject(tree, name);
+        } catch (IOException e) {
+            throw malformed(e);
+        } catch (NumberFormatException _) {
+            throw ErrorCode.MALFORMED_JSON.error("malformed JSON: the exponent of a number is out of range");
+        }
+    }
+
+    /** The elements of an array, or the one value in its place, or none if it is absent. */
+    public static List<JsonNode> oneOrMany(JsonNode node) {
+        return node.isArray() || node.isMissingNode() ? node.valueStream().toList() : List.of(node);
+    }
+
+    /** As {@link #oneOrMany}, where each must be a string. */
+    public static List<String> texts(JsonNode node, String name) {
+        if (!oneOrMany(node).stream().allMatch(JsonNode::isTextual)) {
+            throw ErrorCode.BAD_REQUEST.error("[", name, "] must be a string, or an array of strings");
+        }
+        return oneOrMany(node).stream().map(Json::text).toList();
     }
 
     /** The node as an object, where an absent one is empty. */

@@ -1,13 +1,10 @@
 package io.cutline.server.http;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
-import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 
@@ -22,6 +19,15 @@ public record Request(
         Map<String, String> params, byte[] body, Budget.Share memory, Client client, Caller caller, boolean wantsPage) {
     public Optional<String> param(String name) {
         return Optional.ofNullable(params.get(name));
+    }
+
+    /** False unless it is given, and true if it is given no value. */
+    public boolean flag(String name) {
+        return switch (param(name).orElse("false")) {
+            case "", "true" -> true;
+            case "false" -> false;
+            default -> throw ErrorCode.BAD_REQUEST.error("[", name, "] must be true or false");
+        };
     }
 
     /** A segment of the path, which is there because the route matched. */
@@ -40,13 +46,6 @@ public record Request(
     public ObjectNode json() {
         int treeBytesPerByte = 16;
         memory.grow((long) treeBytesPerByte * body.length);
-        try (JsonParser parser = Json.newParsers().createParser(body)) {
-            JsonNode tree = Json.MAPPER.readTree(parser);
-            return tree == null ? Json.object() : Json.asObject(tree, "the body");
-        } catch (IOException e) {
-            throw Json.malformed(e);
-        } catch (NumberFormatException _) {
-            throw ErrorCode.MALFORMED_JSON.error("malformed JSON: the exponent of a number is out of range");
-        }
+        return Json.parse(body, "the body");
     }
 }

@@ -48,11 +48,10 @@ public final class AliasEndpoints {
     }
 
     /** The {@code aliases} of an index that is being created. */
-    static List<AliasChange> parse(Request request, String index, JsonNode aliases) {
-        return Json.asObject(aliases, "aliases")
-                .propertyStream()
+    static List<AliasChange> parse(String index, ObjectNode aliases) {
+        return aliases.propertyStream()
                 .map(alias ->
-                        allowed(request, addition(Json.asObject(alias.getValue(), "an alias")), index, alias.getKey()))
+                        new AliasChange(addition(Json.asObject(alias.getValue(), "an alias")), index, alias.getKey()))
                 .toList();
     }
 

@@ -6,6 +6,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
 import io.cutline.net.state.Admin;
+import io.cutline.net.state.Catalog;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 
 /** {@code _bulk}. Each index gets its writes in one call, and the calls run side by side. */
 public final class BulkEndpoint {
@@ -34,9 +36,9 @@ public final class BulkEndpoint {
     private final CutService cuts;
     private final Counter refusedItems;
 
-    public BulkEndpoint(Documents documents, Admin admin, CutService cuts, MeterRegistry meters) {
+    public BulkEndpoint(Catalog catalog, Documents documents, Admin admin, CutService cuts, MeterRegistry meters) {
         refusedItems = meters.counter("cutline.bulk.items.refused");
-        this.targets = new WriteTargets(documents, admin);
+        this.targets = new WriteTargets(catalog, documents, admin);
         this.documents = documents;
         this.cuts = cuts;
     }
@@ -56,11 +58,12 @@ public final class BulkEndpoint {
                 BulkParser.parse(request.body(), request.segment("index"), request.memory(), room::count);
         Map<String, Part> parts = new LinkedHashMap<>();
         Map<UUID, Part> byIndex = new HashMap<>();
+        Predicate<String> mayCreate = WriteTargets.creationsOf(items);
         boolean anyInvalid = false;
         for (BulkItem item : items) {
             switch (item) {
                 case BulkItem.Valid(var _, String index, Write write) ->
-                    parts.computeIfAbsent(index, name -> partFor(request, name, byIndex))
+                    parts.computeIfAbsent(index, name -> partFor(request, name, mayCreate, byIndex))
                             .writes
                             .add(write);
                 case BulkItem.Invalid _ -> anyInvalid = true;
@@ -105,10 +108,10 @@ public final class BulkEndpoint {
     }
 
     /** An index and its aliases share a part, so that the writes to one document stay in order. */
-    private Part partFor(Request request, String name, Map<UUID, Part> byIndex) {
+    private Part partFor(Request request, String name, Predicate<String> mayCreate, Map<UUID, Part> byIndex) {
         Part part = new Part(name);
         try {
-            part.index = Optional.of(targets.resolve(request, name));
+            part.index = Optional.of(targets.resolve(request, name, mayCreate));
             return byIndex.computeIfAbsent(part.index.get().uuid(), _ -> part);
         } catch (CutlineException | CompletionException e) {
             part.unresolved = e;

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -173,6 +174,9 @@ final class BulkParser {
 
     /** What an action line says, kept as it is read so that a failure can still name its document. */
     private static final class Header {
+        private static final Set<String> AS_IT_IS =
+                Set.of("require_alias=false", "_source=false", "pipeline=_none", "pipeline=");
+
         private String index;
         private String id;
         /** Most actions have none. */
@@ -222,7 +226,11 @@ final class BulkParser {
                 }
                 // There is only one type, and an update is atomic in its shard, so it has no conflict to retry.
                 case "_type", "retry_on_conflict" -> {}
-                default -> throw ErrorCode.BAD_REQUEST.error("[", key, "] is not supported in an action");
+                default -> {
+                    if (!AS_IT_IS.contains(key + "=" + value)) {
+                        throw ErrorCode.BAD_REQUEST.error("[", key, "] is not supported in an action");
+                    }
+                }
             }
         }
     }

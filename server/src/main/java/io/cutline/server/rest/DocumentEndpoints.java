@@ -49,7 +49,7 @@ public final class DocumentEndpoints {
     private final CutService cuts;
 
     public DocumentEndpoints(Catalog catalog, Documents documents, Admin admin, CutService cuts) {
-        this.targets = new WriteTargets(documents, admin);
+        this.targets = new WriteTargets(catalog, documents, admin);
         this.catalog = catalog;
         this.documents = documents;
         this.cuts = cuts;
@@ -95,8 +95,10 @@ public final class DocumentEndpoints {
         boolean refresh = Refresh.isAskedFor(request);
         Write write = action.toWrite(
                 Optional.ofNullable(request.segment("id")), request.body(), Conditions.of(request::param));
-        IndexInfo index =
-                targets.withNewFields(request, targets.resolve(request, request.segment("index")), List.of(write));
+        IndexInfo index = targets.withNewFields(
+                request,
+                targets.resolve(request, request.segment("index"), _ -> WriteTargets.createsIndex(write)),
+                List.of(write));
         WriteResult result = documents.write(index, List.of(write)).join().getFirst();
         if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
             throw code.error(reason);

@@ -6,12 +6,9 @@ import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
-import io.cutline.core.data.Mapping;
 import io.cutline.net.state.Admin;
-import io.cutline.net.state.AliasChange;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -51,20 +48,19 @@ public final class IndexEndpoints {
 
     private Reply create(Request request) {
         ObjectNode body = request.json();
-        Json.allowOnly(body, "an index", "settings", "mappings", "aliases");
         String name = request.segment("index");
-        Mapping mapping = Mapping.EMPTY
-                .with(MappingJson.parse(body.path("mappings"), Mapping.EMPTY))
-                .keepingDeletes(
-                        SettingsJson.keepDeletesMillis(body.path("settings")).orElse(0));
-        IndexSettings settings = SettingsJson.parse(body.path("settings"));
-        List<AliasChange> aliases = AliasEndpoints.parse(request, name, body.path("aliases"));
+        body.path("aliases")
+                .fieldNames()
+                .forEachRemaining(alias -> request.caller().require(Right.ADMIN, alias));
+        IndexDefinition index =
+                IndexDefinition.of(name, admin.templatesFor(name).join(), body);
         if (request.param("dry_run").filter(value -> !value.equals("false")).isPresent()) {
             IndexRules.checkName(name);
-            IndexRules.checkFields(mapping);
+            IndexRules.checkFields(index.mapping());
             return Reply.of(200, Json.object().put("acknowledged", false).put("dry_run", true));
         }
-        admin.createIndex(name, settings, mapping, aliases).join();
+        admin.createIndex(name, index.settings(), index.mapping(), index.aliases())
+                .join();
         return Reply.of(
                 200,
                 Json.object()

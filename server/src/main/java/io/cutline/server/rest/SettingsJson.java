@@ -38,7 +38,8 @@ final class SettingsJson {
 
     private SettingsJson() {}
 
-    private static ObjectNode flat(JsonNode settings) {
+    /** With dotted keys, and without those that have no effect. */
+    static ObjectNode flat(JsonNode settings) {
         ObjectNode flat = Json.object();
         flatten("", Json.asObject(settings, "settings"), flat);
         flat.properties()

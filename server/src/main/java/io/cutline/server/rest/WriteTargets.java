@@ -1,25 +1,123 @@
 package io.cutline.server.rest;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
 import io.cutline.cluster.data.Documents;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Audit;
 import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
 import io.cutline.net.state.Admin;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexTemplate;
+import io.cutline.server.http.Json;
 import io.cutline.server.http.Request;
 import io.cutline.shard.Write;
 import io.cutline.shard.document.NewFields;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** What comes before writes are sent: finding their index, and mapping their new fields if it is dynamic. */
-record WriteTargets(Documents documents, Admin admin) {
+/** What comes before writes are sent: finding their index or making it from a template, and mapping their new fields if it is dynamic. */
+record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
     /** A document is decoded to be parsed, and a long string in it passes through more buffers. */
     private static final int WORKING_BYTES_PER_BYTE = 6;
 
-    IndexInfo resolve(Request request, String name) {
+    /** As long as a write waits for a shard's leader. */
+    private static final Duration OPEN_PATIENCE = Duration.ofSeconds(20);
+
+    /** Each takes up to a second, and sinks give a request up after 30 s or less. */
+    private static final int MOST_CREATED_BY_A_BULK = 16;
+
+    /** @param mayCreate is asked only if the index is not there yet, and a template matches it */
+    IndexInfo resolve(Request request, String name, Predicate<String> mayCreate) {
         request.caller().require(Right.WRITE, name);
-        IndexInfo index = documents.resolveForWrites(name).join();
+        IndexInfo index;
+        try {
+            index = documents.resolveForWrites(name).join();
+        } catch (CompletionException e) {
+            if (!bringAbout(request, name, CutlineException.of(e).code(), mayCreate)) {
+                throw e;
+            }
+            index = documents.resolveForWrites(name).join();
+        }
         request.caller().require(Right.WRITE, index.name());
         return index;
+    }
+
+    /** Whether it could leave a document in an empty index, or a tombstone that a later write must respect. */
+    static boolean createsIndex(Write write) {
+        return switch (write) {
+            case Write.Update update -> update.upsert().isPresent();
+            case Write.Delete delete -> delete.external().isPresent();
+            default -> true;
+        };
+    }
+
+    /** The {@code mayCreate} of one bulk. It throws once it has said yes too often. */
+    static Predicate<String> creationsOf(List<BulkItem> items) {
+        Supplier<Set<String>> wanted = Suppliers.memoize(() -> items.stream()
+                .flatMap(item -> item instanceof BulkItem.Valid valid && createsIndex(valid.write())
+                        ? Stream.of(valid.index())
+                        : Stream.empty())
+                .collect(Collectors.toSet()));
+        AtomicInteger created = new AtomicInteger();
+        return name -> {
+            if (wanted.get().contains(name) && created.incrementAndGet() > MOST_CREATED_BY_A_BULK) {
+                throw ErrorCode.OVERLOADED.error(
+                        "one bulk may create ",
+                        MOST_CREATED_BY_A_BULK,
+                        " indices; send the writes to [",
+                        name,
+                        "] again");
+            }
+            return wanted.get().contains(name);
+        };
+    }
+
+    /** False if no template asks for the index. The failed look-up has brought this node's metadata up to date. */
+    private boolean bringAbout(Request request, String name, ErrorCode failure, Predicate<String> mayCreate) {
+        ClusterState state = catalog.state();
+        List<IndexTemplate> templates = IndexTemplate.applying(state.templates(), name);
+        boolean begun = state.index(name).isPresent();
+        if (templates.isEmpty() || !(begun || failure == ErrorCode.INDEX_NOT_FOUND) || !mayCreate.test(name)) {
+            return false;
+        }
+        if (!begun) {
+            create(request, name, templates);
+        }
+        admin.awaitOpen(name, OPEN_PATIENCE).join();
+        return true;
+    }
+
+    private void create(Request request, String name, List<IndexTemplate> templates) {
+        IndexDefinition index = IndexDefinition.of(name, templates, Json.object());
+        try {
+            admin.createIndex(name, index.settings(), index.mapping(), index.aliases())
+                    .join();
+            request.caller()
+                    .audit()
+                    .log(
+                            Audit.Event.CHANGE,
+                            ImmutableMap.of(
+                                    "created",
+                                    name,
+                                    "template",
+                                    templates.getLast().name()));
+        } catch (CompletionException e) {
+            if (CutlineException.of(e).code() != ErrorCode.INDEX_EXISTS) {
+                throw e;
+            }
+        }
     }
 
     /**

@@ -56,7 +56,7 @@ class BulkEndpointTest {
     void flood() {
         Simulation sim = new Simulation(1);
         SimNode door = sim.start("door");
-        Documents documents = new Documents(door, door, new PeerHealth(door, door), new Catalog() {
+        Catalog catalog = new Catalog() {
             @Override
             public ClusterState state() {
                 return known;
@@ -66,13 +66,14 @@ class BulkEndpointTest {
             public CompletableFuture<ClusterState> sync() {
                 return CompletableFuture.completedFuture(known);
             }
-        });
+        };
+        Documents documents = new Documents(door, door, new PeerHealth(door, door), catalog);
         for (int i = 0; i < 20; i++) {
             documents.write(FLOODED, List.of(new Write.Create("id" + i, new byte[200_000])));
         }
         sim.run(Duration.ofMillis(500));
         known = ClusterState.EMPTY;
-        endpoint = new BulkEndpoint(documents, null, null, new SimpleMeterRegistry());
+        endpoint = new BulkEndpoint(catalog, documents, null, null, new SimpleMeterRegistry());
     }
 
     @Test
