@@ -147,6 +147,7 @@ public final class ClusterNode implements AutoCloseable {
                 InstantSource.system()));
         documents = new Documents(
                 detours, own(new ThreadScheduler("documents")), health, catalog, memory.child(MemoryUse.HTTP_REQUESTS));
+        shardStore.numberings().proposeThrough(documents::renumber);
         catalog.listen(discovery::update);
         catalog.listen(health::see);
         catalog.listen(betweenReplicas::see);

@@ -3,6 +3,7 @@ package io.cutline.shard;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.numbering.Numberings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -36,6 +37,8 @@ public interface ShardStore extends AutoCloseable {
     Scanner scanner(UUID index, ScanSpec spec);
 
     Dictionaries dictionaries();
+
+    Numberings numberings();
 
     default JoinIndices joinIndices() {
         return JoinIndices.NONE;

@@ -3,6 +3,7 @@
  *
  * <p>This package is the contract. Below it, each package uses only those before it: {@code document} checks and merges
  * JSON; {@code column} holds arrays, postings and dictionaries under a budget; {@code part} has the memtables and segments
- * that a shard is made of; {@code scan} filters them; and {@code store} applies writes, flushes, merges and commits.
+ * that a shard is made of; {@code scan} filters them; {@code numbering} numbers their keys; and {@code store}
+ * applies writes, flushes, merges and commits.
  */
 package io.cutline.shard;

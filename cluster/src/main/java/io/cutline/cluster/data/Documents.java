@@ -306,6 +306,16 @@ public final class Documents {
         return forEachGroup(index, group -> apply(index, group, List.of())).thenAccept(_ -> {});
     }
 
+    /** Begins an epoch of a shard's numbers. The result is a conflict if another node's came first. */
+    public CompletableFuture<WriteResult> renumber(UUID uuid, int shard, Write.Renumber entry) {
+        return context.catalog().state().indices().values().stream()
+                .filter(index -> index.uuid().equals(uuid))
+                .findAny()
+                .map(index -> apply(index, index.groupOf(shard), List.of(new Routed(0, shard, entry))))
+                .orElseGet(() -> CompletableFuture.failedFuture(ErrorCode.INDEX_NOT_FOUND.error("no such index")))
+                .thenApply(List::getFirst);
+    }
+
     /** The mapping in each group's log. */
     public CompletableFuture<List<Mapping>> groupMappings(IndexInfo index) {
         return forEachGroup(

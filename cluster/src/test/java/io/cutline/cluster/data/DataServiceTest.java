@@ -27,6 +27,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.column.Dictionaries;
+import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -298,6 +299,11 @@ class DataServiceTest {
     }
 
     private record ListStore(Runnable duringCommit) implements ShardStore {
+        @Override
+        public Numberings numberings() {
+            throw new UnsupportedOperationException();
+        }
+
         @Override
         public Dictionaries dictionaries() {
             throw new UnsupportedOperationException();

@@ -25,6 +25,7 @@ import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.column.Dictionaries;
+import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -171,6 +172,11 @@ class OverdueReadersTest {
         @Override
         public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Numberings numberings() {
+            return store.numberings();
         }
 
         @Override

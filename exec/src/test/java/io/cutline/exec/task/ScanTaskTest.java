@@ -23,6 +23,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.Dictionaries;
+import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -134,6 +135,11 @@ class ScanTaskTest {
             this.sharing = sharing;
             this.lateKey = lateKey;
             this.lateRows = lateRows;
+        }
+
+        @Override
+        public Numberings numberings() {
+            throw new UnsupportedOperationException();
         }
 
         @Override

@@ -7,7 +7,6 @@ import io.cutline.shard.Write;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The epochs that a shard's log has begun: the last two of each key. Replicas that applied the same entries have the same.
@@ -24,15 +23,6 @@ public record Epochs(List<Epoch> all) {
     /** @param seqNo the rows that a reader at this number sees are the sorted ones */
     public record Epoch(long number, Column key, List<Column> order, long seqNo) {}
 
-    /** Oldest first. */
-    List<Epoch> of(Column key) {
-        return all.stream().filter(epoch -> epoch.key().equals(key)).toList();
-    }
-
-    Optional<Epoch> newestOf(Column key) {
-        return of(key).reversed().stream().findFirst();
-    }
-
     /** Throws if the entry is refused, as the second of two that replace the same epoch is. */
     public Epochs after(Write.Renumber entry, long seqNo) {
         if (!Numberings.canNumber(entry.key())
@@ -40,7 +30,11 @@ public record Epochs(List<Epoch> all) {
                 || !entry.order().stream().allMatch(Numberings::canNumber)) {
             throw ErrorCode.BAD_REQUEST.error("[", entry.key().name(), "] cannot be numbered in that order");
         }
-        long newest = newestOf(entry.key()).map(Epoch::number).orElse(0L);
+        long newest = all.stream()
+                .filter(epoch -> epoch.key().equals(entry.key()))
+                .mapToLong(Epoch::number)
+                .max()
+                .orElse(0);
         if (entry.replaces() != newest) {
             throw ErrorCode.VERSION_CONFLICT.error(
                     "[", entry.key().name(), "] is in epoch ", newest, ", and not in ", entry.replaces());

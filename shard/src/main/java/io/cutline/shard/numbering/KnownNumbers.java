@@ -1,5 +1,7 @@
 package io.cutline.shard.numbering;
 
+import java.util.Arrays;
+import java.util.Optional;
 import org.apache.lucene.util.ArrayUtil;
 
 /** How far another node has learnt a numbering, and whether an {@link Extent} speaks of the same keys. Thread-safe. */
@@ -21,6 +23,23 @@ public final class KnownNumbers {
     public KnownNumbers(NumberingName name) {
         this.name = name;
         this.digests = new long[] {name.digest()};
+    }
+
+    /** As it was when it gave these {@link #digests}. */
+    public KnownNumbers(NumberingName name, long[] digests) {
+        this.name = name;
+        this.digests = digests.clone();
+        count = name.sorted() + digests.length - 1;
+    }
+
+    /** All that has been learnt, which must include the sorted numbers. */
+    public synchronized Extent extent() {
+        return new Extent(name, count, digests[count - name.sorted()], Optional.empty());
+    }
+
+    /** For saving it, once the sorted numbers have been learnt. */
+    public synchronized long[] digests() {
+        return Arrays.copyOf(digests, count - name.sorted() + 1);
     }
 
     public NumberingName name() {

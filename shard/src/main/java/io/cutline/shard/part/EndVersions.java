@@ -59,6 +59,11 @@ public final class EndVersions {
         return isVisible(marks, row, seqNo);
     }
 
+    /** The number that superseded a row, for a reader that knows it to be superseded. */
+    public long endOf(int row) {
+        return numberOf(marks, row);
+    }
+
     /** Keeps, in place, the rows not yet superseded at {@code seqNo}, and counts them. */
     public int keepVisible(int[] rows, int size, long seqNo) {
         Marks current = marks;

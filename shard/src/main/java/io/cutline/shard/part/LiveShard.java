@@ -10,6 +10,9 @@ public interface LiveShard {
     /** The last write that a reader can be opened at. */
     Change lastChange();
 
+    /** The newest sequence number, or -1. */
+    long maxSeqNo();
+
     Shard.Opened openReader(long seqNo);
 
     /** No reader opens below this number. It only rises. */

@@ -11,6 +11,7 @@ import java.util.Set;
  * @param floorSeqNo no merge in the commit left out a row that a reader at this number sees
  * @param sideTable as {@link SideTable} encodes it, against {@code sideTableFloor}
  * @param warmSet the columns that scans were asking for
+ * @param numberings the writes since each of the epochs began, as numbers
  */
 record CommitData(
         Progress progress,
@@ -18,8 +19,9 @@ record CommitData(
         long sideTableFloor,
         String sideTable,
         String warmSet,
-        MappingHistory.Encoded mappingHistory) {
-    static final CommitData EMPTY = new CommitData(Progress.START, -1, -1, "", "", MappingHistory.Encoded.EMPTY);
+        MappingHistory.Encoded mappingHistory,
+        String numberings) {
+    static final CommitData EMPTY = new CommitData(Progress.START, -1, -1, "", "", MappingHistory.Encoded.EMPTY, "");
 
     static CommitData from(Map<String, String> data) {
         long clock = Long.parseLong(data.get("clock"));
@@ -38,7 +40,8 @@ record CommitData(
                 data.get("side_table"),
                 data.getOrDefault("wishes", ""),
                 new MappingHistory.Encoded(
-                        data.getOrDefault("parsed_columns", ""), data.getOrDefault("parsed_from", "")));
+                        data.getOrDefault("parsed_columns", ""), data.getOrDefault("parsed_from", "")),
+                data.getOrDefault("numberings", ""));
     }
 
     /** The history as older builds wrote it, for {@link MappingHistory#decodeNamed}. Empty in any commit of this one. */
@@ -47,7 +50,7 @@ record CommitData(
     }
 
     CommitData withMappingHistory(MappingHistory.Encoded history) {
-        return new CommitData(progress, floorSeqNo, sideTableFloor, sideTable, warmSet, history);
+        return new CommitData(progress, floorSeqNo, sideTableFloor, sideTable, warmSet, history, numberings);
     }
 
     Set<Map.Entry<String, String>> entries() {
@@ -59,6 +62,7 @@ record CommitData(
                 Map.entry("clock_offset", Long.toString(progress.clock().offsetMillis())),
                 Map.entry("expired_through", Long.toString(progress.expiredThroughMillis())),
                 Map.entry("epochs", progress.epochs().encode()),
+                Map.entry("numberings", numberings),
                 Map.entry("floor", Long.toString(floorSeqNo)),
                 Map.entry("side_table_floor", Long.toString(sideTableFloor)),
                 Map.entry("side_table", sideTable),

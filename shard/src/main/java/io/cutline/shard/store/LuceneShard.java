@@ -9,6 +9,8 @@ import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.column.WarmSet;
+import io.cutline.shard.numbering.EpochFiles;
+import io.cutline.shard.numbering.ShardNumberings;
 import io.cutline.shard.part.Change;
 import io.cutline.shard.part.ChangeBacklog;
 import io.cutline.shard.part.LiveShard;
@@ -48,6 +50,8 @@ final class LuceneShard implements Shard, LiveShard {
     private final ShardState state;
     private final Retention retention;
     private final Upkeep upkeep;
+    private final EpochFiles epochFiles;
+    private final ShardNumberings numberings;
     private final ChangeBacklog.Chain chain;
     private final AtomicBoolean flushQueued = new AtomicBoolean();
     private final Semaphore mergeSlots = new Semaphore(MERGES_AT_ONCE);
@@ -62,11 +66,13 @@ final class LuceneShard implements Shard, LiveShard {
 
     LuceneShard(
             SegmentWriter writer,
+            EpochFiles epochFiles,
             ShardStore.Settings settings,
             SharedResources workshop,
             Consumer<IOException> onFailure)
             throws IOException {
         this.writer = writer;
+        this.epochFiles = epochFiles;
         this.settings = settings;
         this.workshop = workshop;
         this.onFailure = onFailure;
@@ -83,7 +89,8 @@ final class LuceneShard implements Shard, LiveShard {
         long now = workshop.nanoTime().getAsLong();
         state = new ShardState(settings.shard(), workshop, writer.history(), lucene, segments, commit.progress());
         retention = new Retention(commit.floorSeqNo(), now);
-        upkeep = new Upkeep(state, writer, retention, workshop.memtables(), segments);
+        numberings = workshop.numberings().open(this, () -> state.progress().epochs(), commit.numberings(), epochFiles);
+        upkeep = new Upkeep(state, writer, retention, workshop.memtables(), numberings, segments);
         chain = workshop.backlog().new Chain();
         // Shards that open together should not flush together ever after, nor at all while others are still opening.
         flushDueNanos = now + staggered(workshop.limits().memtableAge());
@@ -111,6 +118,7 @@ final class LuceneShard implements Shard, LiveShard {
         MemtableMemory.Held held = state.held();
         workshop.pace()
                 .pauseAfter(held.bytes() - bytesBefore, workshop.memtables().fill(held));
+        workshop.numberings().applied(numberings);
         return results;
     }
 
@@ -195,7 +203,7 @@ final class LuceneShard implements Shard, LiveShard {
     @Override
     public CommitFiles pinCommit() throws IOException {
         requireWorking();
-        return writer.pin();
+        return epochFiles.pinWith(writer.pin());
     }
 
     @Override
@@ -209,6 +217,7 @@ final class LuceneShard implements Shard, LiveShard {
         closed = true;
         stopped.compareAndSet(null, new IOException("it is closed"));
         state.close();
+        numberings.close();
         chargeMemtables();
         try {
             upkeep.close();
@@ -232,8 +241,9 @@ final class LuceneShard implements Shard, LiveShard {
         return settings;
     }
 
-    /** Builds, in the background, the columns that were in use at the last commit. Called once. */
+    /** Builds, in the background, the numberings and columns that were in use at the last commit. Called once. */
     void warmUp() {
+        workshop.numberings().add(numberings);
         if (!writer.openedAt().warmSet().isEmpty()) {
             inBackground(workshop.background()::build, this::warm, () -> {});
         }
@@ -267,7 +277,7 @@ final class LuceneShard implements Shard, LiveShard {
     void tick() {
         writer.damage().ifPresent(damage -> workshop.background().flush(() -> stop(damage)));
         long now = workshop.nanoTime().getAsLong();
-        retention.advance(maxSeqNo(), now);
+        retention.advance(Math.min(maxSeqNo(), numberings.neededSeqNo()), now);
         if (now - flushDueNanos >= 0
                 || workshop.memtables().pressureOn(chargeMemtables(), 0) != MemtableMemory.Pressure.NONE) {
             queueFlush();
@@ -355,6 +365,7 @@ final class LuceneShard implements Shard, LiveShard {
     private void stop(IOException failure) {
         if (stopped.compareAndSet(null, failure)) {
             state.close();
+            numberings.close();
             chargeMemtables();
             onFailure.accept(failure);
         }

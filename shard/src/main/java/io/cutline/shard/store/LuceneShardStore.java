@@ -13,6 +13,8 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Dictionaries;
+import io.cutline.shard.numbering.EpochFiles;
+import io.cutline.shard.numbering.LocalNumberings;
 import io.cutline.shard.part.ChangeBacklog;
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.scan.ChangeScanner;
@@ -73,9 +75,11 @@ public final class LuceneShardStore implements ShardStore {
             LongSupplier nanoTime,
             Background background,
             IOFunction<Path, Directory> disk) {
+        ColumnCache cache = new ColumnCache(limits.pool());
         this.workshop = new SharedResources(
                 limits,
-                new ColumnCache(limits.pool()),
+                cache,
+                new LocalNumberings(mode, cache, background::build, this::checkTerms),
                 new MemtableMemory(limits),
                 new FieldMemory(limits.pool().child(MemoryUse.FIELDS)),
                 new WritePace(background),
@@ -112,7 +116,8 @@ public final class LuceneShardStore implements ShardStore {
         try {
             SegmentWriter writer = new SegmentWriter(files, settings, workshop);
             opened = writer;
-            LuceneShard shard = new LuceneShard(writer, settings, workshop, onFailure);
+            LuceneShard shard =
+                    new LuceneShard(writer, new EpochFiles(files.getDelegate(), files), settings, workshop, onFailure);
             register(shard);
             shard.warmUp();
             return shard;
@@ -122,14 +127,18 @@ public final class LuceneShardStore implements ShardStore {
         }
     }
 
-    @Override
-    public Scanner scanner(UUID index, ScanSpec spec) {
+    private void checkTerms(UUID index, ScanSpec spec) {
         int cap = maxTermsCounts.getOrDefault(index, Integer.MAX_VALUE);
         int terms = spec.mostTerms();
         if (terms > cap) {
             throw ErrorCode.TOO_MANY_TERMS.error(
                     "a filter has ", terms, " terms, and the index's max_terms_count is ", cap);
         }
+    }
+
+    @Override
+    public Scanner scanner(UUID index, ScanSpec spec) {
+        checkTerms(index, spec);
         if (spec.since().isPresent()) {
             return new ChangeScanner(
                     spec.columns().stream()
@@ -150,6 +159,11 @@ public final class LuceneShardStore implements ShardStore {
     @Override
     public Dictionaries dictionaries() {
         return workshop.cache();
+    }
+
+    @Override
+    public LocalNumberings numberings() {
+        return workshop.numberings();
     }
 
     /** What column arrays, postings, projections and dictionaries take of the heap. */
@@ -199,6 +213,7 @@ public final class LuceneShardStore implements ShardStore {
     private void maintainCaches() {
         try {
             workshop.cache().tidy();
+            workshop.numberings().maintain();
             projections.maintain();
             Set<UUID> speculated = workshop.cache().speculatedIndices();
             shards.stream()

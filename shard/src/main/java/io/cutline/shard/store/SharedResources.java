@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.numbering.LocalNumberings;
 import io.cutline.shard.part.ChangeBacklog;
 import java.util.function.LongSupplier;
 
@@ -16,6 +17,7 @@ import java.util.function.LongSupplier;
 record SharedResources(
         Limits limits,
         ColumnCache cache,
+        LocalNumberings numberings,
         MemtableMemory memtables,
         FieldMemory fields,
         WritePace pace,

@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.cpu.Deferrable;
+import io.cutline.shard.numbering.ShardNumberings;
 import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Segment;
@@ -17,6 +18,7 @@ final class Upkeep {
     private final SegmentWriter writer;
     private final Retention retention;
     private final MemtableMemory memory;
+    private final ShardNumberings numberings;
     private final ReentrantLock lock = new ReentrantLock();
     /** What the segments hold. A merge may drop a row only if what superseded it is in them too, or a crash would lose both. */
     private volatile Progress flushed;
@@ -24,11 +26,18 @@ final class Upkeep {
     private Progress committed;
     private List<Segment> served;
 
-    Upkeep(ShardState state, SegmentWriter writer, Retention retention, MemtableMemory memory, List<Segment> served) {
+    Upkeep(
+            ShardState state,
+            SegmentWriter writer,
+            Retention retention,
+            MemtableMemory memory,
+            ShardNumberings numberings,
+            List<Segment> served) {
         this.state = state;
         this.writer = writer;
         this.retention = retention;
         this.memory = memory;
+        this.numberings = numberings;
         this.served = served;
         this.flushed = state.progress();
         this.committed = flushed;
@@ -94,7 +103,10 @@ final class Upkeep {
         long tableFloor = floorOf(progress);
         String table = SideTable.encode(served, tableFloor, progress.maxSeqNo());
         MappingHistory.Encoded history = writer.history().encode(progress.maxSeqNo());
-        writer.commit(() -> new CommitData(progress, floorOf(progress), tableFloor, table, writer.warmSet(), history));
+        String tails = numberings.save(progress.epochs(), progress.maxSeqNo());
+        writer.commit(
+                () -> new CommitData(progress, floorOf(progress), tableFloor, table, writer.warmSet(), history, tails));
+        numberings.committed();
         committed = progress;
     }
 

@@ -92,6 +92,18 @@ final class Model {
                 .toList();
     }
 
+    String idWrittenAt(long seqNo) {
+        return history.get((int) seqNo).id();
+    }
+
+    /** Empty for a delete. */
+    Optional<List<Object>> rowWrittenAt(long seqNo, List<Column> columns) {
+        return Optional.of(history.get((int) seqNo))
+                .filter(state -> state.source() != null)
+                .map(state ->
+                        columns.stream().map(column -> value(state, column)).toList());
+    }
+
     private WriteResult apply(Write write, long term, Mapping mapping) throws IOException {
         String id = write.id();
         ObjectNode old = source(id);

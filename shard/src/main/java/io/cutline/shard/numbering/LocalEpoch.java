@@ -1,0 +1,228 @@
+package io.cutline.shard.numbering;
+
+import io.cutline.shard.Shard;
+import io.cutline.shard.numbering.Epochs.Epoch;
+import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.PartsReader;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica's copy of an epoch. It is first awaited, then ready, and in the end dropped, which any failure hastens. Thread-safe. */
+final class LocalEpoch {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalEpoch.class);
+
+    private sealed interface State {}
+
+    /** @param stored whether its file is there, and has only to be opened */
+    private record Awaited(Numbering.Saved saved, boolean stored) implements State {}
+
+    /** @param sortedHere false if it came from a file, and so has been known to others for some time */
+    record Ready(Numbering numbering, long sinceTick, boolean sortedHere) implements State {}
+
+    private record Dropped() implements State {}
+
+    private final Epoch epoch;
+    private final LiveShard shard;
+    private final EpochFiles files;
+    private final Room room;
+    private final AtomicReference<State> state;
+    private volatile long usedAtTick;
+
+    LocalEpoch(Epoch epoch, Numbering.Saved saved, boolean stored, LiveShard shard, EpochFiles files, Room room) {
+        this.epoch = epoch;
+        this.shard = shard;
+        this.files = files;
+        this.room = room;
+        state = new AtomicReference<>(new Awaited(saved, stored));
+    }
+
+    Epoch epoch() {
+        return epoch;
+    }
+
+    Optional<Ready> ready() {
+        return state.get() instanceof Ready ready ? Optional.of(ready) : Optional.empty();
+    }
+
+    Optional<Numbering> numbering() {
+        return ready().map(Ready::numbering);
+    }
+
+    boolean isAwaited() {
+        return state.get() instanceof Awaited;
+    }
+
+    boolean isStored() {
+        return state.get() instanceof Awaited awaited && awaited.stored();
+    }
+
+    boolean isDropped() {
+        return state.get() instanceof Dropped;
+    }
+
+    void touch() {
+        if (usedAtTick != room.tick()) {
+            usedAtTick = room.tick();
+        }
+    }
+
+    long usedAtTick() {
+        return usedAtTick;
+    }
+
+    /** The shard must keep all that a reader at this number sees, and all since. */
+    long neededSeqNo() {
+        return switch (state.get()) {
+            case Awaited awaited ->
+                epoch.seqNo() + (awaited.stored() ? awaited.saved().writes() : 0);
+            case Ready ready -> ready.numbering().followedSeqNo();
+            case Dropped _ -> Long.MAX_VALUE;
+        };
+    }
+
+    /** Opens its file, after writing it if need be. It stays awaited only while others hold the memory for that. */
+    synchronized void prepare(Optional<Numbering> previous) {
+        if (!(state.get() instanceof Awaited awaited)) {
+            return;
+        }
+        long workingBytes = awaited.stored() ? 0 : EpochWriter.BYTES_PER_ROW * shard.count();
+        if (workingBytes > 0 && !room.tryCharge(workingBytes)) {
+            if (workingBytes > room.budgetBytes()) {
+                drop();
+            }
+            return;
+        }
+        try {
+            try {
+                if (!awaited.stored()) {
+                    read(epoch.seqNo(), reader -> write(reader, previous));
+                }
+            } finally {
+                room.record(-workingBytes);
+            }
+            open(awaited, previous);
+        } catch (IOException | RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    private void write(PartsReader reader, Optional<Numbering> previous) throws IOException {
+        Optional<NumberedReader> before = previous.flatMap(old -> NumberedReader.open(reader, old, Optional.empty()));
+        try {
+            EpochWriter.write(epoch, reader, before, room.cache(), files);
+        } finally {
+            before.ifPresent(NumberedReader::close);
+        }
+    }
+
+    private void open(Awaited awaited, Optional<Numbering> previous) throws IOException {
+        EpochFile file = files.open(epoch);
+        Numbering numbering;
+        try {
+            numbering = new Numbering(
+                    shard.settings().index(), shard.settings().shard(), epoch, file, awaited.saved(), room);
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(file);
+            throw e;
+        }
+        boolean kept = false;
+        try {
+            if (!awaited.stored()) {
+                warm(numbering, previous);
+            }
+            kept = state.compareAndSet(awaited, new Ready(numbering, room.tick(), !awaited.stored()));
+        } finally {
+            if (!kept) {
+                numbering.release();
+            }
+        }
+    }
+
+    /** Lays out the columns that scans are likely to use. */
+    private void warm(Numbering numbering, Optional<Numbering> previous) throws IOException {
+        read(
+                shard.maxSeqNo(),
+                reader -> NumberedReader.open(reader, numbering, Optional.empty())
+                        .ifPresent(opened -> {
+                            try (opened) {
+                                previous.ifPresent(old -> numbering.columns().takeAfter(old.columns(), opened));
+                                epoch.order()
+                                        .forEach(column -> numbering.columns().get(column, opened));
+                            }
+                        }));
+    }
+
+    /** For one that came from a file, which is ready before it is warm. */
+    void warm() {
+        use(numbering -> warm(numbering, Optional.empty()));
+    }
+
+    /** Takes in the shard's writes so far, or is dropped. */
+    void follow() {
+        long maxSeqNo = shard.maxSeqNo();
+        if (isAwaited() && maxSeqNo - epoch.seqNo() > Numbering.mostWrites(shard.count())) {
+            drop();
+        }
+        if (neededSeqNo() < maxSeqNo) {
+            use(numbering -> read(maxSeqNo, reader -> {
+                if (!numbering.follow(reader)) {
+                    drop();
+                }
+            }));
+        }
+    }
+
+    private void use(IOConsumer<Numbering> work) {
+        numbering().filter(Numbering::acquire).ifPresent(numbering -> {
+            try {
+                work.accept(numbering);
+            } catch (IOException | RuntimeException e) {
+                fail(e);
+            } finally {
+                numbering.release();
+            }
+        });
+    }
+
+    private void read(long seqNo, IOConsumer<PartsReader> work) throws IOException {
+        Shard.Opened opened = shard.openReader(seqNo);
+        if (!(opened instanceof Shard.Opened.Ready(var reader))) {
+            throw new IOException("no reader opens at " + seqNo + ": " + opened);
+        }
+        try (reader) {
+            work.accept((PartsReader) reader);
+        }
+    }
+
+    /** Empty if it has been dropped. */
+    Optional<Numbering.Saved> save(long maxSeqNo) throws IOException {
+        return switch (state.get()) {
+            case Awaited awaited -> Optional.of(awaited.saved());
+            case Ready ready -> Optional.of(ready.numbering().save(maxSeqNo));
+            case Dropped _ -> Optional.empty();
+        };
+    }
+
+    private void fail(Exception cause) {
+        if (!shard.isClosed() && !isDropped()) {
+            LOG.warn(
+                    "Shard {} of index {} does without its numbers for [{}] until they are given anew",
+                    shard.settings().shard(),
+                    shard.settings().index(),
+                    epoch.key().name(),
+                    cause);
+        }
+        drop();
+    }
+
+    void drop() {
+        if (state.getAndSet(new Dropped()) instanceof Ready ready) {
+            ready.numbering().release();
+        }
+    }
+}

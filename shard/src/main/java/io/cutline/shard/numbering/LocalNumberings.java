@@ -1,0 +1,239 @@
+package io.cutline.shard.numbering;
+
+import io.cutline.core.cpu.Effort;
+import io.cutline.core.data.Column;
+import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.scan.PartScan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IORunnable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The numberings of a node's shards. It counts the scans that ask for them, proposes epochs, and has them prepared in the background. */
+public final class LocalNumberings implements Numberings {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalNumberings.class);
+
+    /** Every node that has rows by those numbers must rewrite them, so a node renews only about this many a second. */
+    private static final double RENEWED_ROWS_PER_TICK = 100_000;
+
+    private final ProjectionMode mode;
+    private final Room room;
+    private final Preparations preparations;
+    private final Optional<Forcing> forcing;
+    private final BiConsumer<UUID, ScanSpec> checkTerms;
+    private final Map<LiveShard, ShardNumberings> shards = new ConcurrentHashMap<>();
+    private final Map<Keyed<UUID>, Demand> demands = new ConcurrentHashMap<>();
+    private final Map<Keyed<ShardNumberings>, Renewal> renewals = new ConcurrentHashMap<>();
+    private volatile Proposer proposer =
+            (_, _, _) -> CompletableFuture.failedFuture(new IllegalStateException("this store has no log"));
+
+    /** For the thread that maintains. */
+    private double nextRenewalTick;
+
+    private record Keyed<T>(T owner, Column key) {}
+
+    /**
+     * @param builders for work that takes seconds
+     * @param checkTerms throws if a scan has more terms than its index allows
+     */
+    public LocalNumberings(
+            ProjectionMode mode, ColumnCache cache, Executor builders, BiConsumer<UUID, ScanSpec> checkTerms) {
+        this.mode = mode;
+        this.checkTerms = checkTerms;
+        room = new Room(cache);
+        preparations = new Preparations(builders);
+        forcing = mode.isForced() ? Optional.of(new Forcing(mode == ProjectionMode.RANDOM)) : Optional.empty();
+    }
+
+    /**
+     * For a shard that is being opened.
+     *
+     * @param logged gives the epochs that it has applied
+     * @param saved what its commit has of {@link ShardNumberings#save}
+     */
+    public ShardNumberings open(LiveShard shard, Supplier<Epochs> logged, String saved, EpochFiles files)
+            throws IOException {
+        return new ShardNumberings(shard, logged, saved, files, room);
+    }
+
+    /** Once the shard is open. */
+    public void add(ShardNumberings shard) {
+        shards.put(shard.shard(), shard);
+        applied(shard);
+    }
+
+    /** After a shard has applied an entry. */
+    public void applied(ShardNumberings shard) {
+        if (!shard.awaitsAny()) {
+            return;
+        }
+        if (mode == ProjectionMode.OFF) {
+            shard.all().forEach(LocalEpoch::drop);
+        } else {
+            preparations.add(shard);
+        }
+    }
+
+    @Override
+    public void proposeThrough(Proposer through) {
+        proposer = through;
+    }
+
+    @Override
+    public NumberScanner scanner(UUID index, Column key, ScanSpec spec) {
+        checkTerms.accept(index, spec);
+        return new OriginScanner(
+                this, key, spec, new PartScan(spec, column -> room.cache().field(index, column)));
+    }
+
+    /** Notes a scan of some shards of one index. */
+    void ask(List<ShardReader> readers, Column key, Optional<Shape> shape) {
+        List<ShardNumberings> asked = readers.stream()
+                .map(reader -> shards.get(((PartsReader) reader).source()))
+                .filter(Objects::nonNull)
+                .toList();
+        if (mode == ProjectionMode.OFF || asked.isEmpty() || !Numberings.canNumber(key)) {
+            return;
+        }
+        Demand demand = demandOf(asked.getFirst(), key);
+        shape.ifPresent(demand::add);
+        asked.forEach(shard -> ask(shard, key));
+        forcing.ifPresent(forced -> forced.before(asked, key, demand, proposer));
+    }
+
+    private void ask(ShardNumberings shard, Column key) {
+        renewals.computeIfAbsent(new Keyed<>(shard, key), _ -> new Renewal(shard, key, room))
+                .ask();
+    }
+
+    private Demand demandOf(ShardNumberings shard, Column key) {
+        return demands.computeIfAbsent(new Keyed<>(shard.shard().settings().index(), key), _ -> new Demand(room));
+    }
+
+    Optional<NumberedReader> open(PartsReader reader, Column key) {
+        boolean announces = forcing.map(Forcing::announces).orElse(true);
+        return Optional.ofNullable(shards.get(reader.source())).flatMap(shard -> shard.open(reader, key, announces));
+    }
+
+    Optional<NumberedReader> open(PartsReader reader, NumberingName name) {
+        ShardNumberings shard = shards.get(reader.source());
+        Optional<NumberedReader> opened = shard == null ? Optional.empty() : shard.open(reader, name);
+        opened.ifPresent(some -> ask(shard, some.numbering().epoch().key()));
+        return opened;
+    }
+
+    @Override
+    public Optional<Extent> extent(ShardReader reader, Column key) {
+        ask(List.of(reader), key, Optional.empty());
+        return open((PartsReader) reader, key).map(LocalNumberings::extentOf);
+    }
+
+    @Override
+    public Optional<Extent> extent(ShardReader reader, NumberingName name) {
+        return open((PartsReader) reader, name).map(LocalNumberings::extentOf);
+    }
+
+    private static Extent extentOf(NumberedReader reader) {
+        try (reader) {
+            return reader.extent();
+        }
+    }
+
+    @Override
+    public Optional<Spelling> spell(Shard shard, NumberingName name, int from, int to) {
+        return read(shard, name, numbering -> Optional.of(numbering.spell(from, to)));
+    }
+
+    @Override
+    public Optional<Renumbering> renumbering(Shard shard, NumberingName name, int from, int to) {
+        return read(shard, name, numbering -> numbering.renumbering(from, to));
+    }
+
+    private <T> Optional<T> read(Shard shard, NumberingName name, IOFunction<Numbering, Optional<T>> work) {
+        Optional<LocalEpoch> epoch = Optional.ofNullable(shard instanceof LiveShard live ? shards.get(live) : null)
+                .flatMap(known -> known.named(name));
+        epoch.ifPresent(some -> Effort.unstoppable(some::follow));
+        return epoch.flatMap(LocalEpoch::numbering).filter(Numbering::acquire).flatMap(numbering -> {
+            try {
+                return work.apply(numbering);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            } finally {
+                numbering.release();
+            }
+        });
+    }
+
+    /** What they take of the heap. */
+    public long bytes() {
+        return room.usedBytes();
+    }
+
+    /** About once a second, on one thread at a time. */
+    public void maintain() {
+        shards.keySet().removeIf(LiveShard::isClosed);
+        renewals.values().removeIf(Renewal::isIdle);
+        demands.values().removeIf(demand -> !demand.advance());
+        for (ShardNumberings shard : shards.values()) {
+            attempt(shard, shard::maintain);
+            applied(shard);
+        }
+        for (Renewal renewal : renewals.values()) {
+            if (renewal.mayTry()) {
+                attempt(renewal.shard(), () -> renew(renewal));
+            }
+        }
+    }
+
+    private void renew(Renewal renewal) throws IOException {
+        LiveShard shard = renewal.shard().shard();
+        if (!(shard.openReader(shard.maxSeqNo()) instanceof Shard.Opened.Ready(var reader))) {
+            return;
+        }
+        Optional<Renewal.Wish> wish;
+        try (reader) {
+            wish = renewal.wish(demandOf(renewal.shard(), renewal.key()), (PartsReader) reader);
+        }
+        if (wish.isEmpty() || (!wish.get().urgent() && nextRenewalTick >= room.tick() + 1)) {
+            return;
+        }
+        if (!wish.get().urgent()) {
+            nextRenewalTick = Math.max(nextRenewalTick, (double) room.tick()) + shard.count() / RENEWED_ROWS_PER_TICK;
+        }
+        renewal.tried();
+        // If it fails, or another replica's came first, a later tick sees what is left to do.
+        var _ = proposer.propose(
+                shard.settings().index(), shard.settings().shard(), wish.get().entry());
+    }
+
+    private static void attempt(ShardNumberings shard, IORunnable work) {
+        try {
+            work.run();
+        } catch (IOException | RuntimeException e) {
+            if (!shard.shard().isClosed()) {
+                LOG.warn(
+                        "Could not keep up the numbers of shard {}",
+                        shard.shard().settings().shard(),
+                        e);
+            }
+        }
+    }
+}

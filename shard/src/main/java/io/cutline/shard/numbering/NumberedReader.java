@@ -1,0 +1,49 @@
+package io.cutline.shard.numbering;
+
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.shard.part.PartsReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+
+/** A reader's rows in the slots of one epoch, whose file it keeps open. Closing it leaves the reader open. */
+record NumberedReader(PartsReader reader, Numbering numbering, Tail.Seen seen, Optional<NumberingName> next)
+        implements AutoCloseable {
+    /** Empty if the numbering does not reach the reader, or has been dropped. */
+    static Optional<NumberedReader> open(PartsReader reader, Numbering numbering, Optional<NumberingName> next) {
+        if (!numbering.acquire()) {
+            return Optional.empty();
+        }
+        Optional<Tail.Seen> seen = Optional.empty();
+        try {
+            seen = CpuScheduler.keepingCore(() -> {
+                try {
+                    return numbering.seenBy(reader);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        } finally {
+            if (seen.isEmpty()) {
+                numbering.release();
+            }
+        }
+        return seen.map(visible -> new NumberedReader(reader, numbering, visible, next));
+    }
+
+    /** All the numbers that it sees. */
+    Extent extent() {
+        return extent(seen.count());
+    }
+
+    /** At least the numbers below this one. */
+    Extent extent(int least) {
+        int count = Math.max(least, seen.sorted());
+        return new Extent(numbering.name(), count, seen.digests()[count - seen.sorted()], next);
+    }
+
+    @Override
+    public void close() {
+        numbering.release();
+    }
+}

@@ -1,0 +1,304 @@
+package io.cutline.shard.numbering;
+
+import com.google.common.collect.MapMaker;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.numbering.Epochs.Epoch;
+import io.cutline.shard.part.Part;
+import io.cutline.shard.part.PartsReader;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IOUtils;
+
+/** One epoch as a replica has it: its file, the writes since, and which of the shard's rows is in which slot. Thread-safe. */
+final class Numbering {
+    private static final int PAGE_BYTES = 2 << 20;
+    private static final int PAGE_NUMBERS = PAGE_BYTES / Integer.BYTES;
+
+    /** An epoch that nobody renews is given up after this many writes, and one more for every few sorted rows. */
+    private static final int FEW_WRITES = 16_384;
+
+    private static final int ROWS_PER_WRITE = 3;
+    private static final int KEY_BYTES_PER_WRITE = 64;
+
+    private final Epoch epoch;
+    private final NumberingName name;
+    private final EpochFile file;
+    private final ColumnCache cache;
+    private final Tail tail;
+    private final OrderedColumns columns;
+
+    /** By row, for the rows that were written before the epoch. Made only for scans that find their rows in the parts. */
+    private final Map<Part, int[]> slotsByPart = new MapMaker().weakKeys().makeMap();
+
+    /** Its keeper, until it is dropped, and each reader. The last of them closes the file. */
+    private final AtomicInteger users = new AtomicInteger(1);
+
+    private volatile long followedSeqNo;
+
+    /** The start of a tail, as a commit has it. */
+    record Saved(long epoch, int writes, byte[] bytes) {}
+
+    Numbering(UUID index, int shard, Epoch epoch, EpochFile file, Saved saved, Room room) throws IOException {
+        this.epoch = epoch;
+        this.file = file;
+        cache = room.cache();
+        name = new NumberingName(index, shard, epoch.key().name(), epoch.number(), file.size(), file.digest());
+        columns = new OrderedColumns(room);
+        tail = new Tail(file.size(), file.digest());
+        tail.restore(saved.writes(), new ByteArrayDataInput(saved.bytes()));
+        followedSeqNo = epoch.seqNo() + saved.writes();
+    }
+
+    static long mostWrites(long rows) {
+        return FEW_WRITES + rows / ROWS_PER_WRITE;
+    }
+
+    Epoch epoch() {
+        return epoch;
+    }
+
+    NumberingName name() {
+        return name;
+    }
+
+    OrderedColumns columns() {
+        return columns;
+    }
+
+    long followedSeqNo() {
+        return followedSeqNo;
+    }
+
+    /** False once it has been dropped. Otherwise the caller must release it. */
+    boolean acquire() {
+        return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    void release() {
+        if (users.decrementAndGet() == 0) {
+            IOUtils.closeWhileHandlingException(file);
+            columns.dropAll();
+        }
+    }
+
+    /** Empty if the reader is older than the epoch, or past where it could be followed. */
+    synchronized Optional<Tail.Seen> seenBy(PartsReader reader) throws IOException {
+        return reader.seqNo() >= epoch.seqNo() && follow(reader)
+                ? Optional.of(tail.after((int) (reader.seqNo() - epoch.seqNo())))
+                : Optional.empty();
+    }
+
+    /** Takes in the writes up to the reader's. False if they are too many, or are no longer all stored. */
+    synchronized boolean follow(PartsReader reader) throws IOException {
+        long from = followedSeqNo;
+        if (reader.seqNo() <= from) {
+            return true;
+        }
+        long most = mostWrites(name.sorted());
+        // The floor is read after the reader was opened, so it covers every merge that the reader sees.
+        if (from < reader.source().floorSeqNo()
+                || reader.seqNo() - epoch.seqNo() > most
+                || tail.keyBytes() > most * KEY_BYTES_PER_WRITE) {
+            return false;
+        }
+        try {
+            addWrites(reader, from);
+        } finally {
+            followedSeqNo = epoch.seqNo() + tail.writes();
+        }
+        return true;
+    }
+
+    private void addWrites(PartsReader reader, long afterSeqNo) throws IOException {
+        int before = tail.writes();
+        int[] ended = endedSlots(reader, afterSeqNo);
+        StoredRows rows = StoredRows.after(afterSeqNo, cache, reader);
+        var seqNos = Arrays.stream(rows.seqNos()).iterator();
+        KeyList.Keys sortedKeys = file.keyOfNumber();
+        KeyList.Keys keys = number -> number < name.sorted() ? sortedKeys.at(number) : tail.keyOf(number);
+        rows.forEachKey(epoch.key(), key -> {
+            int write = (int) (seqNos.nextLong() - afterSeqNo - 1);
+            while (tail.writes() - before < write) {
+                tail.addDelete(ended[tail.writes() - before]);
+            }
+            if (ended[write] != Tail.NONE && Objects.equals(key, keys.at(tail.numberOf(ended[write])))) {
+                tail.addWithSameKey(ended[write]);
+            } else {
+                tail.addWithKey(ended[write], key);
+            }
+        });
+        while (tail.writes() - before < ended.length) {
+            tail.addDelete(ended[tail.writes() - before]);
+        }
+    }
+
+    /** For each write after a number, the slot of the row that it ended, if any. */
+    private int[] endedSlots(PartsReader reader, long afterSeqNo) {
+        int[] ended = new int[(int) (reader.seqNo() - afterSeqNo)];
+        Arrays.fill(ended, Tail.NONE);
+        for (Part part : reader.parts()) {
+            int[] rows = part.endings().between(afterSeqNo, reader.seqNo());
+            int[] slots = slotsOf(part, rows);
+            for (int i = 0; i < rows.length; i++) {
+                ended[(int) (part.endVersions().endOf(rows[i]) - afterSeqNo - 1)] = required(slots[i]);
+            }
+        }
+        return ended;
+    }
+
+    /** For the slot of a row that some reader in this epoch sees. */
+    int required(int slot) {
+        if (slot == Tail.NONE) {
+            throw new IllegalStateException(name + " lacks a row that was live when it began");
+        }
+        return slot;
+    }
+
+    /** The slots of some rows, which rise. One that had ended before the epoch has none. */
+    int[] slotsOf(Part part, int[] rows) {
+        int[] slots = new int[rows.length];
+        if (rows.length == 0) {
+            return slots;
+        }
+        IntToLongFunction seqNoOfRank = file.seqNoOfRank();
+        IntUnaryOperator numberOfRank = file.numberOfRank();
+        int rank = 0;
+        for (int i = 0; i < rows.length; i++) {
+            long seqNo = part.seqNo(rows[i]);
+            if (seqNo > epoch.seqNo()) {
+                slots[i] = slotOfWrite(seqNo);
+            } else {
+                rank = firstRankFrom(rank, seqNo, seqNoOfRank);
+                boolean sorted = rank < name.sorted() && seqNoOfRank.applyAsLong(rank) == seqNo;
+                slots[i] = sorted ? numberOfRank.applyAsInt(rank++) : Tail.NONE;
+            }
+        }
+        return slots;
+    }
+
+    private int slotOfWrite(long seqNo) {
+        return name.sorted() + (int) (seqNo - epoch.seqNo() - 1);
+    }
+
+    /** The first whose sequence number is at least this. Those rise by one or more, which bounds how far off it is. */
+    private int firstRankFrom(int from, long seqNo, IntToLongFunction seqNoOfRank) {
+        long gap = from < name.sorted() ? seqNo - seqNoOfRank.applyAsLong(from) : 0;
+        if (gap <= 0) {
+            return from;
+        }
+        int ranks = (int) Math.min(gap, name.sorted() - from);
+        return from + Codes.countThrough(step -> seqNoOfRank.applyAsLong(from + step), ranks, seqNo - 1);
+    }
+
+    /** Sets the bits of the slots of some rows, which a reader in this epoch sees. */
+    void markSlots(Part part, int[] rows, int count, long[] slots) {
+        int[] known = slotsByPart.get(part);
+        if (known == null) {
+            known = slotsOf(
+                    part, IntStream.range(0, part.rowsThrough(epoch.seqNo())).toArray());
+            slotsByPart.put(part, known);
+        }
+        for (int i = 0; i < count; i++) {
+            int slot = rows[i] < known.length ? required(known[rows[i]]) : slotOfWrite(part.seqNo(rows[i]));
+            slots[slot >>> 6] |= 1L << slot;
+        }
+    }
+
+    /** The sequence numbers of some slots' rows, rising and each once. It writes each slot's place among them. */
+    long[] seqNosOf(int[] slots, int[] places) {
+        IntUnaryOperator rankOfNumber = file.rankOfNumber();
+        long[] byRank = new long[slots.length];
+        for (int i = 0; i < slots.length; i++) {
+            // The slots of the tail are in order already, and above every rank.
+            byRank[i] = (long) (slots[i] < name.sorted() ? rankOfNumber.applyAsInt(slots[i]) : slots[i]) << 32 | i;
+        }
+        Arrays.sort(byRank);
+        IntToLongFunction seqNoOfRank = file.seqNoOfRank();
+        long[] seqNos = new long[slots.length];
+        int count = 0;
+        for (long entry : byRank) {
+            int rank = (int) (entry >>> 32);
+            long seqNo =
+                    rank < name.sorted() ? seqNoOfRank.applyAsLong(rank) : epoch.seqNo() + 1 + rank - name.sorted();
+            if (count == 0 || seqNos[count - 1] != seqNo) {
+                seqNos[count++] = seqNo;
+            }
+            places[(int) entry] = count - 1;
+        }
+        return Arrays.copyOf(seqNos, count);
+    }
+
+    /** The slot of each number's row, if the reader sees one. */
+    synchronized int[] slotsOfNumbers(int[] numbers, Tail.Seen seen) {
+        int[] slots = new int[numbers.length];
+        Arrays.setAll(slots, place -> tail.slotOf(numbers[place], seen));
+        return slots;
+    }
+
+    /** By number, for one thread. */
+    KeyList.Keys keys(Tail.Seen seen) throws IOException {
+        KeyList.Keys sorted = file.keyOfNumber();
+        return number -> number < name.sorted() ? sorted.at(number) : seen.keys()[number - name.sorted()];
+    }
+
+    private synchronized Tail.Seen newest() {
+        return tail.after(tail.writes());
+    }
+
+    Spelling spell(int from, int to) throws IOException {
+        Tail.Seen seen = newest();
+        KeyList.Keys keys = keys(seen);
+        int[] lengths = new int[Math.clamp((long) Math.min(to, seen.count()) - from, 0, PAGE_NUMBERS)];
+        BytesRefBuilder bytes = new BytesRefBuilder();
+        int count = 0;
+        for (; count < lengths.length && bytes.length() < PAGE_BYTES; count++) {
+            BytesRef key = keys.at(from + count);
+            lengths[count] = key == null ? Spelling.NULL : key.length;
+            if (key != null) {
+                bytes.append(key);
+            }
+        }
+        return new Spelling(name, from, Arrays.copyOf(lengths, count), Arrays.copyOf(bytes.bytes(), bytes.length()));
+    }
+
+    Optional<Renumbering> renumbering(int from, int to) {
+        int count = Math.clamp((long) Math.min(to, name.sorted()) - from, 0, PAGE_NUMBERS);
+        return file.before()
+                .map(before -> new Renumbering(
+                        name,
+                        before.beside(name),
+                        from,
+                        IntStream.range(from, from + count)
+                                .map(file.previousOfNumber())
+                                .toArray()));
+    }
+
+    /** For a commit that holds the writes through this number. */
+    synchronized Saved save(long maxSeqNo) throws IOException {
+        int writes = (int) Math.min(tail.writes(), maxSeqNo - epoch.seqNo());
+        ByteBuffersDataOutput out = new ByteBuffersDataOutput();
+        tail.save(writes, out);
+        return new Saved(epoch.number(), writes, out.toArrayCopy());
+    }
+
+    /** What it takes of the heap, without its columns. */
+    synchronized long bytes() {
+        return tail.bytes()
+                + slotsByPart.values().stream()
+                        .mapToLong(slots -> (long) Integer.BYTES * slots.length)
+                        .sum();
+    }
+}

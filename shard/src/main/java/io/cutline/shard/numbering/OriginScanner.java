@@ -1,0 +1,112 @@
+package io.cutline.shard.numbering;
+
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.scan.PartScan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Filters columns in the slots' order where it can, and otherwise the shard's parts. */
+final class OriginScanner implements NumberScanner {
+    private final LocalNumberings node;
+    private final Column key;
+    private final PartScan scan;
+    private final Optional<SlotFilter> filter;
+    private final List<Column> output;
+
+    OriginScanner(LocalNumberings node, Column key, ScanSpec spec, PartScan scan) {
+        ScanSpec plain = new ScanSpec(
+                spec.columns(), spec.filter(), spec.terms(), spec.bloomPredicates(), spec.output(), Optional.empty());
+        if (!spec.equals(plain) || spec.terms().stream().anyMatch(ScanSpec.Terms::givesPlaces)) {
+            throw new IllegalArgumentException("only a plain scan can give its rows by number: " + spec);
+        }
+        this.node = node;
+        this.key = key;
+        this.scan = scan;
+        output = spec.output().stream().map(spec.columns()::get).toList();
+        filter = spec.terms().isEmpty() && spec.bloomPredicates().isEmpty()
+                ? SlotFilter.of(spec.filter(), spec.columns(), scan)
+                : Optional.empty();
+    }
+
+    @Override
+    public Selection select(List<ShardReader> readers, MemoryAccount memory) {
+        node.ask(readers, key, filter.map(some -> Shape.of(some, output, key)));
+        List<NumberedReader> numbered = new ArrayList<>();
+        List<Integer> declined = new ArrayList<>();
+        OutputValues values = new OutputValues(output, memory);
+        try (Selector selector = new Selector(filter, scan, values, memory)) {
+            for (ShardReader reader : readers) {
+                node.open((PartsReader) reader, key).ifPresentOrElse(numbered::add, () -> declined.add(reader.shard()));
+            }
+            layOutColumns(numbered);
+            List<NumberSet> sets = numbered.stream().map(selector::select).toList();
+            return new Selection(values.build(), sets, declined);
+        } finally {
+            numbered.forEach(NumberedReader::close);
+        }
+    }
+
+    private List<Column> filtered() {
+        return filter.stream()
+                .flatMap(SlotFilter::conditions)
+                .map(SlotFilter.OnColumn::column)
+                .toList();
+    }
+
+    /** The first scan of a column has to read all of it, which it does on every idle core. */
+    private void layOutColumns(List<NumberedReader> readers) {
+        List<Column> filtered = filtered();
+        List<Runnable> missing = new ArrayList<>();
+        for (NumberedReader reader : readers) {
+            List<Column> used = new ArrayList<>(filtered);
+            used.addAll(OutputValues.mayHaveFewValues(output, reader) ? output : List.of());
+            OrderedColumns columns = reader.numbering().columns();
+            if (used.stream().anyMatch(columns::wouldLayOut)) {
+                missing.add(() -> used.forEach(column -> columns.get(column, reader)));
+            }
+        }
+        if (!missing.isEmpty()) {
+            CpuScheduler.forEach(missing.size(), item -> missing.get(item).run());
+        }
+    }
+
+    @Override
+    public Optional<Found> fetch(ShardReader reader, NumberingName name, int[] numbers, MemoryAccount memory) {
+        return node.open((PartsReader) reader, name).map(opened -> {
+            try (opened) {
+                return fetch(opened, numbers, memory);
+            }
+        });
+    }
+
+    private Found fetch(NumberedReader reader, int[] numbers, MemoryAccount memory) {
+        int[] slots = reader.numbering().slotsOfNumbers(numbers, reader.seen());
+        int[] withRows = IntStream.range(0, slots.length)
+                .filter(place -> slots[place] != Tail.NONE)
+                .toArray();
+        int[] places = filter.flatMap(some -> some.bind(reader, memory))
+                .map(test -> Arrays.stream(withRows)
+                        .filter(place -> test.passes(slots[place]))
+                        .toArray())
+                .orElseGet(() -> pick(withRows, new SlotRows(reader, pick(slots, withRows)).passing(scan, memory)));
+        Batch rows = output.isEmpty()
+                ? new Batch(places.length, List.of())
+                : new SlotRows(reader, pick(slots, places))
+                        .read(scan, output.stream().map(Column::type).toList(), memory);
+        memory.add(rows.sizeInBytes());
+        return new Found(reader.extent(), places, rows);
+    }
+
+    private static int[] pick(int[] values, int[] places) {
+        return Arrays.stream(places).map(place -> values[place]).toArray();
+    }
+}

@@ -1,0 +1,120 @@
+package io.cutline.shard.numbering;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.expr.value.Values;
+import io.cutline.shard.Write;
+import io.cutline.shard.numbering.Epochs.Epoch;
+import io.cutline.shard.part.PartsReader;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Decides when one replica wants a new epoch for one key of its shard. Only scans lead to one, so an index that is not joined pays nothing. */
+final class Renewal {
+    /** A first numbering waits for enough scans to repay it, and to show which order suits them: a few, and more by its size. */
+    private static final int LEAST_SCANS = 3;
+
+    private static final int ROWS_PER_SCAN = 65_536;
+    private static final int MOST_SCANS = 16;
+
+    /** An order is renewed after writes to between this share of the rows and half as much again, which differs among shards. */
+    private static final double LEAST_DRIFT = 0.04;
+
+    private static final int LEAST_WRITES = 1024;
+
+    /** A replica keeps two epochs, so the third must wait until every node has left the first. */
+    private static final int LEAST_TICKS = 3 * ShardNumberings.TICKS_OF_NOTICE;
+
+    private static final int TICKS_BETWEEN_TRIES = 5;
+    private static final int TICKS_UNTIL_IDLE = 600;
+
+    private final ShardNumberings shard;
+    private final Column key;
+    private final Room room;
+    private final AtomicLong scans = new AtomicLong();
+    private volatile long askedAtTick;
+    private volatile long nextTryTick;
+
+    /** How long to wait after the next epoch that this replica fails to keep. Each costs every other node too. */
+    private long ticksAfterLoss = LEAST_TICKS;
+
+    /** @param urgent whether scans have no numbers at all until then */
+    record Wish(Write.Renumber entry, boolean urgent) {}
+
+    Renewal(ShardNumberings shard, Column key, Room room) {
+        this.shard = shard;
+        this.key = key;
+        this.room = room;
+        askedAtTick = room.tick();
+    }
+
+    ShardNumberings shard() {
+        return shard;
+    }
+
+    Column key() {
+        return key;
+    }
+
+    void ask() {
+        scans.incrementAndGet();
+        askedAtTick = room.tick();
+    }
+
+    boolean isIdle() {
+        return room.tick() - askedAtTick > TICKS_UNTIL_IDLE || shard.shard().isClosed();
+    }
+
+    /** False while an entry of its own may be under way. */
+    boolean mayTry() {
+        return room.tick() >= nextTryTick
+                && scans.get() > 0
+                && EpochWriter.BYTES_PER_ROW * shard.shard().count() <= room.budgetBytes();
+    }
+
+    /** For one thread. */
+    Optional<Wish> wish(Demand demand, PartsReader reader) throws IOException {
+        List<LocalEpoch> epochs = shard.of(key);
+        if (epochs.isEmpty()) {
+            return scans.get() < scansToRepay()
+                    ? Optional.empty()
+                    : Optional.of(new Wish(new Write.Renumber(key, demand.firstOrder(reader), 0), true));
+        }
+        LocalEpoch newest = epochs.getLast();
+        Epoch epoch = newest.epoch();
+        boolean lost = newest.isDropped() && scans.get() >= scansToRepay();
+        boolean settled = newest.ready()
+                .filter(ready -> room.tick() - ready.sinceTick() >= LEAST_TICKS)
+                .isPresent();
+        if (!lost && !settled) {
+            return Optional.empty();
+        }
+        if (lost) {
+            nextTryTick = room.tick() + ticksAfterLoss;
+        }
+        ticksAfterLoss = lost ? 2 * ticksAfterLoss : LEAST_TICKS;
+        List<Column> order = demand.orderAfter(epoch.order(), reader);
+        return lost || !order.equals(epoch.order()) || reader.seqNo() - epoch.seqNo() >= writesAllowed(epoch)
+                ? Optional.of(new Wish(new Write.Renumber(key, order, epoch.number()), lost))
+                : Optional.empty();
+    }
+
+    private long scansToRepay() {
+        return LEAST_SCANS + Math.min(MOST_SCANS, shard.shard().count() / ROWS_PER_SCAN);
+    }
+
+    /** Shards that were numbered together drift apart a little more with each epoch. */
+    private long writesAllowed(Epoch epoch) {
+        long mixed =
+                Values.mix(Values.mix(epoch.number()) + shard.shard().settings().shard());
+        double stagger = 1 + (mixed & 0xFFFF) / (2.0 * 0xFFFF);
+        return (long) (stagger * (LEAST_WRITES + LEAST_DRIFT * shard.shard().count()));
+    }
+
+    /** Says that its wish has been sent. */
+    void tried() {
+        scans.set(0);
+        nextTryTick = Math.max(nextTryTick, room.tick() + TICKS_BETWEEN_TRIES);
+    }
+}
