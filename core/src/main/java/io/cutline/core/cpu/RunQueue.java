@@ -37,6 +37,8 @@ public final class RunQueue<T> {
 
     private static final long BACKGROUND_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
     private static final int HEAVY_SHARE = 4;
+    /** One task may spread over all cores for this long, and make others wait on a node that has time to spare. */
+    private static final long BURST_NANOS = Duration.ofMillis(40).toNanos();
 
     /** A light thread may block for a moment on a lock or a file, and should not stop a node of one core. */
     private static final int LEAST_LIGHT_THREADS = 2;
@@ -70,9 +72,13 @@ public final class RunQueue<T> {
 
     private long backgroundRanNanos;
     private long usedNanos;
+    private long releasedNanos;
+    /** When work last came to a core that had run dry. */
+    private long ranDryNanos;
 
     public RunQueue(int cores, long nowNanos) {
         this.cores = cores;
+        ranDryNanos = nowNanos - BURST_NANOS;
         backgroundRanNanos = nowNanos;
         for (int level = LIGHT; level <= BACKGROUND; level++) {
             waiting.add(new ArrayDeque<>());
@@ -98,6 +104,9 @@ public final class RunQueue<T> {
 
     public Claim<T> add(T thread, Task task, long nowNanos) {
         Claim<T> claim = new Claim<>(thread, task, nowNanos);
+        if (usedNanos > 0 && running.size() < cores && nowNanos != releasedNanos) {
+            ranDryNanos = nowNanos;
+        }
         waiting.get(claim.level).add(claim);
         return claim;
     }
@@ -109,6 +118,7 @@ public final class RunQueue<T> {
         long nanos = Math.max(0, nowNanos - claim.sinceNanos);
         claim.task.charge(nanos);
         usedNanos += nanos;
+        releasedNanos = nowNanos;
         if (claim.level != LIGHT && claim.level != BACKGROUND) {
             weightedNanos[claim.level] += nanos << (claim.level - FIRST_HEAVY);
         }
@@ -166,12 +176,13 @@ public final class RunQueue<T> {
         return count;
     }
 
+    /** The wait of heavy work counts only once the cores have all been busy for longer than a burst. */
     public QueueDelay delay(long nowNanos) {
         long heavyNanos = 0;
         for (int level = FIRST_HEAVY; level < BACKGROUND; level++) {
             heavyNanos = Math.max(heavyNanos, longestWait(level, nowNanos));
         }
-        return new QueueDelay(longestWait(LIGHT, nowNanos), heavyNanos);
+        return new QueueDelay(longestWait(LIGHT, nowNanos), nowNanos - ranDryNanos < BURST_NANOS ? 0 : heavyNanos);
     }
 
     private long longestWait(int level, long nowNanos) {

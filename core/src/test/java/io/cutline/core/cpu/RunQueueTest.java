@@ -49,6 +49,20 @@ class RunQueueTest {
     }
 
     @Test
+    void heavyWorkThatWaitsBehindABurstIsNoSignOfLoad() {
+        add(Priority.NORMAL, 0, 1);
+        nowNanos += 1000;
+        queue.release(grant().getFirst(), nowNanos + 1000);
+        nowNanos += 1_000_000;
+        add(Priority.HEAVY, 0, CORES + 1);
+        grant();
+        nowNanos += 10_000_000;
+        assertThat(queue.delay(nowNanos)).isEqualTo(QueueDelay.NONE);
+        nowNanos += 40_000_000;
+        assertThat(queue.delay(nowNanos).heavyNanos()).isEqualTo(50_000_000);
+    }
+
+    @Test
     void threadsThatReachNoCheckpointStopHoldingUpLightOnes() {
         add(Priority.NORMAL, 0, CORES);
         grant();

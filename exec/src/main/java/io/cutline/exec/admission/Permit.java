@@ -40,10 +40,10 @@ public final class Permit {
         return new Permit(admission, admission.bigLane, node, nodeBytes);
     }
 
-    /** For a task of a partitioned join, which is big from the start. */
+    /** For a task of a partitioned join. It is likely to grow, so while memory is scarce it is big from the start. */
     public static Permit forTask(Admission admission, Memory node, long nodeBytes) {
         Permit permit = new Permit(admission, admission.taskLane, node, nodeBytes);
-        permit.markBig();
+        permit.big = permit.isMemoryScarce();
         return permit;
     }
 
@@ -67,16 +67,20 @@ public final class Permit {
      * @throws Preempted otherwise
      */
     public void check(Memory query) {
-        if (!big && query.used() > nodeBytes / LIGHT_SHARE && !tryMove() && node.used() > nodeBytes / 2) {
+        if (!big && query.used() > nodeBytes / LIGHT_SHARE ) {
+            moveAmongBig();
+        }
+    }
+
+    /** As {@link #check}, for a query that is about to grow. */
+    public void moveAmongBig() {
+        if (!big && !tryMove() && isMemoryScarce()) {
             throw new Preempted();
         }
     }
 
-    /** @throws Preempted if there is no free place among the big queries */
-    public void moveAmongBig() {
-        if (!big && !tryMove()) {
-            throw new Preempted();
-        }
+    private boolean isMemoryScarce() {
+        return node.used() > nodeBytes / 2;
     }
 
     private boolean tryMove() {

@@ -9,6 +9,7 @@ import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,8 @@ class AdmissionTest {
 
         Permit light = Permit.forQuery(admission, memory, 1 << 20);
         assertThat(light.queue()).isDone();
+        light.moveAmongBig();
+        memory.add(3 << 18);
         assertThatThrownBy(light::moveAmongBig).isInstanceOf(Permit.Preempted.class);
         assertThat(Permit.forTask(admission, memory, 1 << 20).queue()).isDone();
         assertThat(admission.executing()).isEqualTo(4);
@@ -61,6 +64,16 @@ class AdmissionTest {
         big.get(0).leave();
         assertThat(granted.get(3)).isDone();
         assertThat(granted.get(4)).isNotDone();
+    }
+
+    @Test
+    void tasksWaitForOneAnotherOnlyWhileMemoryIsScarce() {
+        Memory memory = Memory.ofNode(1 << 20);
+        Supplier<Boolean> begins =
+                () -> Permit.forTask(admission, memory, 1 << 20).queue().isDone();
+        assertThat(Stream.generate(begins).limit(50)).containsOnly(true);
+        memory.add(3 << 18);
+        assertThat(Stream.generate(begins).limit(3)).containsExactly(true, true, false);
     }
 
     @Test
