@@ -89,7 +89,14 @@ public sealed interface Write {
     }
 
     /** {@code if_seq_no} and {@code if_primary_term}. */
-    record Expected(long seqNo, long term) {}
+    record Expected(long seqNo, long term) {
+        /** For a writer that read the number at a cut. Within an index's epoch, a number names one write. */
+        public static final long ANY_TERM = -1;
+
+        public boolean isMetBy(Version found) {
+            return found.seqNo() == seqNo && (found.term() == term || term == ANY_TERM);
+        }
+    }
 
     /** The version that the client gives the write. It must be above that of the document or of its remembered delete, or may equal it. */
     record External(long version, boolean orEqual) {}

@@ -63,6 +63,8 @@ final class DateFormats {
     /** Each gives null, or throws, if the text is not of its form. */
     private final List<Function<String, Instant>> formats = new ArrayList<>();
 
+    private final List<DateTimeFormatter> formatters = new ArrayList<>();
+
     DateFormats(String names) {
         for (String name : names.split("\\|\\|", -1)) {
             add(name.replaceFirst("^strict_", ""), name.startsWith("strict_") ? PADDED_ISO : UNPADDED_ISO);
@@ -87,7 +89,13 @@ final class DateFormats {
         }
     }
 
+    /** All but those that count from 1970. */
+    List<DateTimeFormatter> formatters() {
+        return formatters;
+    }
+
     private void add(DateTimeFormatter formatter) {
+        formatters.add(formatter);
         formats.add(text -> DateParts.instant(formatter.parse(text)));
     }
 

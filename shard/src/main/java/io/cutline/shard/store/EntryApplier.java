@@ -227,12 +227,13 @@ final class EntryApplier {
             return;
         }
         Write.Expected expected = condition.get();
-        String required = "required seqNo [" + expected.seqNo() + "], primary term [" + expected.term() + "]";
+        String required = "required seqNo [" + expected.seqNo() + "]"
+                + (expected.term() == Write.Expected.ANY_TERM ? "" : ", primary term [" + expected.term() + "]");
         if (!(old instanceof Newest.Row)) {
             throw conflict(id, required + ", but no document was found");
         }
         Version found = old.version();
-        if (found.seqNo() != expected.seqNo() || found.term() != expected.term()) {
+        if (!expected.isMetBy(found)) {
             throw conflict(
                     id,
                     required + ". current document has seqNo [" + found.seqNo() + "] and primary term [" + found.term()
