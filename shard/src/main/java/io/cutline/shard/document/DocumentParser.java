@@ -17,6 +17,7 @@ public final class DocumentParser {
 
     private final Mapping mapping;
     private final MappedPaths paths;
+    private final Templates templates;
 
     /** Null if any field may be left unmapped. */
     private final NewFields newFields;
@@ -28,6 +29,7 @@ public final class DocumentParser {
         newFields = mapping.dynamic().values().stream().allMatch(Mapping.Dynamic.FALSE::equals)
                 ? null
                 : new NewFields(mapping);
+        templates = new Templates(paths, newFields == null);
     }
 
     /** For one that is kept, since each has a copy of every name. */
@@ -86,6 +88,29 @@ public final class DocumentParser {
             newFields.requireNone(source);
         }
         return reading.values();
+    }
+
+    /** As {@link #parse}, and several times as fast for a source that is laid out like an earlier one. */
+    public Cells cellsOf(byte[] source) {
+        Cells cells = source.length > MAX_SOURCE_BYTES ? null : templates.parse(source);
+        if (cells == null) {
+            Object[] values = parse(source);
+            // By a template its texts need no copies.
+            cells = templates.learn(source) ? templates.parse(source) : null;
+            if (cells == null) {
+                return Cells.of(source, values);
+            }
+        }
+        assert isParsedAlike(cells);
+        return cells;
+    }
+
+    private boolean isParsedAlike(Cells cells) {
+        try {
+            return cells.hasSameValues(Cells.of(cells.source(), parse(cells.source())));
+        } catch (CutlineException _) {
+            return false;
+        }
     }
 
     /** As {@link #parse}, for a source that was accepted under an earlier mapping. A value that does not fit is null. */

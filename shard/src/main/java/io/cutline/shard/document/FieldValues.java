@@ -142,6 +142,57 @@ final class FieldValues {
         }
     }
 
+    /** Whether {@link #read} of its one token is all that there is to a value. */
+    boolean isScalar() {
+        return !isArray;
+    }
+
+    /**
+     * As {@link #read}, for the usual values, and with no parser. False if this is no usual value.
+     *
+     * @param from of a word, or of a string that is ASCII and has no escape
+     */
+    boolean readPlain(byte[] json, int from, int to, Cells into, int position) {
+        FieldType type = field.type();
+        boolean string = json[from] == '"';
+        switch (type) {
+            case KEYWORD, WILDCARD, TEXT, MATCH_ONLY_TEXT -> {
+                int length = to - from - 2;
+                if (string && length <= ignoreAbove && (type.isFullText() || length <= IndexWriter.MAX_TERM_LENGTH)) {
+                    into.setText(position, from + 1, to - 1);
+                }
+            }
+            case LONG, INTEGER -> {
+                long number = Scalars.whole(json, from, to);
+                if (number != Scalars.DECLINED && (type == FieldType.LONG || number == (int) number)) {
+                    into.set(position, Cells.LONG, number);
+                }
+            }
+            case DOUBLE, FLOAT -> {
+                double number = Scalars.fraction(json, from, to);
+                if (!Double.isNaN(number)) {
+                    into.setDouble(position, number);
+                }
+            }
+            case BOOLEAN -> {
+                if (Scalars.spells(json, from, to, "true") || Scalars.spells(json, from, to, "false")) {
+                    into.set(position, Cells.BOOLEAN, json[from] == 't' ? 1 : 0);
+                }
+            }
+            case DATE, DATE_NANOS -> {
+                long millis = string ? Scalars.epochMillis(json, from, to) : Scalars.whole(json, from, to);
+                if (formats == null
+                        && to - from != "2024".length()
+                        && FIRST.toEpochMilli() <= millis
+                        && millis <= LAST.toEpochMilli()) {
+                    into.set(position, Cells.LONG, 1000 * millis);
+                }
+            }
+            default -> {}
+        }
+        return into.kind(position) != Cells.NONE || (nullValue == null && Scalars.spells(json, from, to, "null"));
+    }
+
     private static boolean needsAll64Bits(JsonParser json) throws IOException {
         return json.getTextLength() <= DIGITS_OF_A_LONG + 1
                 && DIGITS.matcher(json.getText()).matches()

@@ -52,7 +52,7 @@ final class Json {
 
     /** Runs {@code body} from the object's opening brace to its closing one, and refuses anything else in the source. */
     static <T> T readObject(byte[] source, IOFunction<JsonParser, T> body) {
-        try (JsonParser json = parserOf(source)) {
+        try (JsonParser json = parserOf(source, 0, source.length)) {
             if (json.nextToken() != JsonToken.START_OBJECT) {
                 throw ErrorCode.BAD_DOCUMENT.error("a document must be a JSON object");
             }
@@ -68,6 +68,20 @@ final class Json {
         } catch (IOException e) {
             throw ErrorCode.BAD_DOCUMENT.error("malformed JSON: ", e.getMessage());
         }
+    }
+
+    /** Runs {@code body} at the one scalar that these bytes are, and refuses anything else. */
+    static <T> T readScalar(byte[] source, int from, int to, IOFunction<JsonParser, T> body) {
+        try (JsonParser json = parserOf(source, from, to - from)) {
+            json.nextToken();
+            T result = body.apply(json);
+            if (json.nextToken() == null) {
+                return result;
+            }
+        } catch (IOException _) {
+            // Only the whole source tells the reason well.
+        }
+        throw ErrorCode.BAD_DOCUMENT.error("malformed JSON");
     }
 
     /** The current name or string. An escape can spell half a surrogate pair, which UTF-8 cannot hold. */
@@ -93,16 +107,16 @@ final class Json {
         }
     }
 
-    private static JsonParser parserOf(byte[] source) throws IOException {
-        if (source.length <= MOST_BYTES_DECODED_WHOLE) {
-            String text = new String(source, StandardCharsets.UTF_8);
+    private static JsonParser parserOf(byte[] source, int from, int length) throws IOException {
+        if (length <= MOST_BYTES_DECODED_WHOLE) {
+            String text = new String(source, from, length, StandardCharsets.UTF_8);
             // The fast decoder hides damage behind this character, which may also have been sent on purpose.
             if (text.indexOf(0xFFFD) < 0) {
                 return FACTORY.createParser(text);
             }
         }
-        return FACTORY.createParser(
-                new InputStreamReader(new ByteArrayInputStream(source), StandardCharsets.UTF_8.newDecoder()));
+        return FACTORY.createParser(new InputStreamReader(
+                new ByteArrayInputStream(source, from, length), StandardCharsets.UTF_8.newDecoder()));
     }
 
     /**

@@ -1,114 +1,143 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Mapping;
-import io.cutline.core.data.SqlArray;
 import io.cutline.shard.Version;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import io.cutline.shard.column.Coding;
+import io.cutline.shard.document.Cells;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.UnicodeUtil;
 
 /**
- * One version of a document, before it is flushed. It outlives several collections, whose pauses go by the number of
- * objects that they copy, so it is packed into one array: the version, where the offsets are, a bit for each cell that is there,
- * those cells' offsets, and the cells. Those are the id, the source and the values. A value is a tag and its bytes. Null takes only
- * its bit, or an empty document of a wide mapping would take thousands of times its size.
+ * One version of a document before it is flushed, as a passing view of its bytes in a memtable's {@link DocumentPages}:
+ *
+ * <pre>
+ * header   where the values, the id, the source and the version begin
+ * bits     one for each field that has a value, or an empty document of a wide mapping would take thousands of times its size
+ * values   a kind, and then a number's code or a text's place and length. Most texts lie in the source
+ * id, source, term and version, and the texts that the source spells otherwise
+ * </pre>
  */
 public final class Document {
-    private static final int OFFSETS_PLACE_AT = 3 * Long.BYTES;
-    private static final int BITS_AT = OFFSETS_PLACE_AT + Integer.BYTES;
     static final int ID = 0;
     static final int SOURCE = 1;
+
     private static final int FIRST_VALUE = 2;
 
-    private static final byte TEXT = 0;
-    private static final byte LONG = 1;
-    private static final byte DOUBLE = 2;
-    private static final byte BOOLEAN = 3;
+    private static final int VALUES_AT = 0;
+    private static final int ID_AT = Integer.BYTES;
+    private static final int SOURCE_AT = 2 * Integer.BYTES;
+    private static final int VERSION_AT = 3 * Integer.BYTES;
+    private static final int HEADER_BYTES = 4 * Integer.BYTES;
+    private static final int VALUE_BYTES = 1 + Long.BYTES;
 
-    private final byte[] packed;
+    private final byte[] page;
+    private final int start;
+    private final long seqNo;
 
-    /** @param values by position in the mapping that it was written under, which may be shorter than today's */
-    public Document(String id, Version version, byte[] source, Object[] values) {
-        byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
-        byte[][] texts = new byte[values.length][];
-        long[] bits = new long[Math.ceilDiv(FIRST_VALUE + values.length, Long.SIZE)];
-        bits[0] = (1 << ID) | (1 << SOURCE);
-        int cells = FIRST_VALUE;
-        int size = idBytes.length + source.length;
-        for (int i = 0; i < values.length; i++) {
-            if (isStored(values[i])) {
-                texts[i] = values[i] instanceof String text ? utf8Of(text) : null;
-                size += 1 + (texts[i] == null ? Long.BYTES : texts[i].length);
-                bits[cellOf(i) / Long.SIZE] |= 1L << cellOf(i);
-                cells++;
+    Document(byte[] page, int start, long seqNo) {
+        this.page = page;
+        this.start = start;
+        this.seqNo = seqNo;
+    }
+
+    static int sizeOf(BytesRef id, Version version, Cells cells) {
+        int size = idPlaceOf(cells)
+                + id.length
+                + cells.source().length
+                + sizeOf(version.term())
+                + sizeOf(version.number());
+        for (int position = 0; position < cells.size(); position++) {
+            size += cells.isApart(position) ? cells.text(position).length : 0;
+        }
+        return size;
+    }
+
+    private static int sizeOf(long number) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(number | 1), 7);
+    }
+
+    private static int valuesPlaceOf(Cells cells) {
+        return HEADER_BYTES + Long.BYTES * Math.ceilDiv(cells.size(), Long.SIZE);
+    }
+
+    private static int idPlaceOf(Cells cells) {
+        int place = valuesPlaceOf(cells);
+        for (int position = 0; position < cells.size(); position++) {
+            place += cells.kind(position) == Cells.NONE ? 0 : VALUE_BYTES;
+        }
+        return place;
+    }
+
+    /** Fills in {@link #sizeOf} bytes, which must be zero. */
+    void write(BytesRef id, Version version, Cells cells) {
+        int idPlace = idPlaceOf(cells);
+        int sourcePlace = idPlace + id.length;
+        setInt(VALUES_AT, valuesPlaceOf(cells));
+        setInt(ID_AT, idPlace);
+        setInt(SOURCE_AT, sourcePlace);
+        setInt(VERSION_AT, sourcePlace + cells.source().length);
+        ByteArrayDataOutput rest = new ByteArrayDataOutput(page, start + idPlace, page.length - start - idPlace);
+        rest.writeBytes(id.bytes, id.offset, id.length);
+        rest.writeBytes(cells.source(), 0, cells.source().length);
+        try {
+            rest.writeVLong(version.term());
+            rest.writeVLong(version.number());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        int at = start + valuesPlaceOf(cells);
+        for (int position = 0; position < cells.size(); position++) {
+            byte kind = cells.kind(position);
+            if (kind == Cells.NONE) {
+                continue;
             }
-        }
-        int offsetsAt = BITS_AT + Long.BYTES * bits.length;
-        int cellsAt = offsetsAt + Integer.BYTES * (cells + 1);
-        packed = new byte[cellsAt + size];
-        ByteBuffer head = ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN);
-        ByteBuffer out = ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN).position(cellsAt);
-        head.putLong(version.seqNo())
-                .putLong(version.term())
-                .putLong(version.number())
-                .putInt(offsetsAt);
-        for (long word : bits) {
-            head.putLong(word);
-        }
-        head.putInt(cellsAt)
-                .putInt(out.put(idBytes).position())
-                .putInt(out.put(source).position());
-        for (int i = 0; i < values.length; i++) {
-            if (isStored(values[i])) {
-                switch (values[i]) {
-                    case String _ -> out.put(TEXT).put(texts[i]);
-                    case Double number -> out.put(DOUBLE).putDouble(number);
-                    case Boolean flag -> out.put(BOOLEAN).putLong(flag ? 1 : 0);
-                    default -> out.put(LONG).putLong((Long) values[i]);
+            long content = cells.code(position);
+            if (kind == Cells.TEXT) {
+                BytesRef text = cells.text(position);
+                long place = sourcePlace + text.offset;
+                if (cells.isApart(position)) {
+                    place = rest.getPosition() - start;
+                    rest.writeBytes(text.bytes, text.offset, text.length);
                 }
-                head.putInt(out.position());
+                content = place << Integer.SIZE | text.length;
             }
+            page[start + HEADER_BYTES + position / Byte.SIZE] |= (byte) (1 << position % Byte.SIZE);
+            page[at] = kind;
+            BitUtil.VH_LE_LONG.set(page, at + 1, content);
+            at += VALUE_BYTES;
         }
-    }
-
-    /** An array is read from the source. */
-    private static boolean isStored(Object value) {
-        return value != null && !(value instanceof SqlArray);
-    }
-
-    /** The library's own way first allocates three bytes for each character. */
-    private static byte[] utf8Of(String text) {
-        if (text.length() <= IndexWriter.MAX_TERM_LENGTH) {
-            return text.getBytes(StandardCharsets.UTF_8);
-        }
-        byte[] bytes = new byte[UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length())];
-        UnicodeUtil.UTF16toUTF8(text, 0, text.length(), bytes);
-        return bytes;
     }
 
     long seqNo() {
-        return longAt(0);
+        return seqNo;
     }
 
     Version version() {
-        return new Version(seqNo(), longAt(Long.BYTES), longAt(2 * Long.BYTES));
+        int at = start + intAt(VERSION_AT);
+        ByteArrayDataInput in = new ByteArrayDataInput(page, at, page.length - at);
+        return new Version(seqNo, in.readVLong(), in.readVLong());
     }
 
     String id() {
-        return text(start(ID), end(ID));
+        return text(idBytes());
     }
 
-    /** Shares the document's memory, as does {@link #source}. */
+    /** Shares the page's memory, as does {@link #source}. */
     BytesRef idBytes() {
-        return cell(ID);
+        return new BytesRef(page, start + intAt(ID_AT), intAt(SOURCE_AT) - intAt(ID_AT));
     }
 
     BytesRef source() {
-        return cell(SOURCE);
+        return new BytesRef(page, start + intAt(SOURCE_AT), intAt(VERSION_AT) - intAt(SOURCE_AT));
+    }
+
+    String sourceText() {
+        return text(source());
     }
 
     /** -1 if the mapping lacks the column. */
@@ -122,35 +151,34 @@ public final class Document {
 
     /** Null if the document lacks it, as it does any position outside its mapping. */
     Object value(int position) {
-        int cell = FIRST_VALUE + position;
-        if (position < 0 || !has(cell)) {
-            return null;
-        }
-        int tagAt = start(cell);
-        return switch (packed[tagAt]) {
-            case TEXT -> text(tagAt + 1, end(cell));
-            case DOUBLE -> Double.longBitsToDouble(longAt(tagAt + 1));
-            case BOOLEAN -> longAt(tagAt + 1) != 0;
-            default -> longAt(tagAt + 1);
+        return switch (kind(position)) {
+            case Cells.NONE -> null;
+            case Cells.TEXT -> text(utf8(position));
+            case Cells.DOUBLE -> Coding.toDouble(code(position));
+            case Cells.BOOLEAN -> code(position) != 0;
+            default -> code(position);
         };
     }
 
     boolean hasValue(int position) {
-        return has(cellOf(position));
+        return position >= 0
+                && wordAt(position) < intAt(VALUES_AT)
+                && (longAt(wordAt(position)) & (1L << position)) != 0;
     }
 
     boolean isText(int position) {
-        return hasValue(position) && packed[start(cellOf(position))] == TEXT;
+        return kind(position) == Cells.TEXT;
     }
 
-    /** Of a value that is text. It shares the document's memory. */
+    /** Of a value that is there and is no text, as {@link Coding} gives it. */
+    long code(int position) {
+        return longAt(placeOf(position) + 1);
+    }
+
+    /** Of a value that is text. It shares the page's memory. */
     BytesRef utf8(int position) {
-        BytesRef tagged = cell(cellOf(position));
-        return new BytesRef(packed, tagged.offset + 1, tagged.length - 1);
-    }
-
-    String sourceText() {
-        return text(start(SOURCE), end(SOURCE));
+        long content = longAt(placeOf(position) + 1);
+        return new BytesRef(page, start + (int) (content >>> Integer.SIZE), (int) content);
     }
 
     /** -1 for a position of -1. */
@@ -158,53 +186,54 @@ public final class Document {
         return position < 0 ? -1 : FIRST_VALUE + position;
     }
 
-    /** 0 if the document lacks it. */
+    /** Of a text. 0 for anything else. */
     int sizeOfCell(int cell) {
-        return cell < 0 || !has(cell) ? 0 : end(cell) - start(cell);
+        return switch (cell) {
+            case ID -> idBytes().length;
+            case SOURCE -> source().length;
+            default -> isText(cell - FIRST_VALUE) ? utf8(cell - FIRST_VALUE).length : 0;
+        };
     }
 
+    /** What it takes when each text has a copy of its own, as in Lucene's buffers. */
     int sizeInBytes() {
-        return packed.length;
+        int size = intAt(VERSION_AT);
+        for (int place = intAt(VALUES_AT); place < intAt(ID_AT); place += VALUE_BYTES) {
+            size += page[start + place] == Cells.TEXT ? (int) longAt(place + 1) : 0;
+        }
+        return size;
     }
 
-    private BytesRef cell(int cell) {
-        return new BytesRef(packed, start(cell), end(cell) - start(cell));
+    private byte kind(int position) {
+        return hasValue(position) ? page[start + placeOf(position)] : Cells.NONE;
     }
 
-    private boolean has(int cell) {
-        return wordAt(cell) < intAt(OFFSETS_PLACE_AT) && (longAt(wordAt(cell)) & (1L << cell)) != 0;
-    }
-
-    private int start(int cell) {
-        return intAt(offsetAt(cell));
-    }
-
-    private int end(int cell) {
-        return intAt(offsetAt(cell) + Integer.BYTES);
-    }
-
-    /** Of a cell that is there. */
-    private int offsetAt(int cell) {
-        int before = Long.bitCount(longAt(wordAt(cell)) & ((1L << cell) - 1));
-        for (int at = BITS_AT; at < wordAt(cell); at += Long.BYTES) {
+    /** Of a value that is there. */
+    private int placeOf(int position) {
+        int before = Long.bitCount(longAt(wordAt(position)) & ((1L << position) - 1));
+        for (int at = HEADER_BYTES; at < wordAt(position); at += Long.BYTES) {
             before += Long.bitCount(longAt(at));
         }
-        return intAt(OFFSETS_PLACE_AT) + Integer.BYTES * before;
+        return intAt(VALUES_AT) + VALUE_BYTES * before;
     }
 
-    private static int wordAt(int cell) {
-        return BITS_AT + cell / Long.SIZE * Long.BYTES;
+    private static int wordAt(int position) {
+        return HEADER_BYTES + position / Long.SIZE * Long.BYTES;
     }
 
-    private String text(int from, int to) {
-        return new String(packed, from, to - from, StandardCharsets.UTF_8);
+    private static String text(BytesRef utf8) {
+        return new String(utf8.bytes, utf8.offset, utf8.length, StandardCharsets.UTF_8);
     }
 
-    private int intAt(int offset) {
-        return (int) BitUtil.VH_LE_INT.get(packed, offset);
+    private void setInt(int place, int value) {
+        BitUtil.VH_LE_INT.set(page, start + place, value);
     }
 
-    private long longAt(int offset) {
-        return (long) BitUtil.VH_LE_LONG.get(packed, offset);
+    private int intAt(int place) {
+        return (int) BitUtil.VH_LE_INT.get(page, start + place);
+    }
+
+    private long longAt(int place) {
+        return (long) BitUtil.VH_LE_LONG.get(page, start + place);
     }
 }

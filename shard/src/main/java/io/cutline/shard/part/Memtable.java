@@ -3,11 +3,11 @@ package io.cutline.shard.part;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.Shard;
+import io.cutline.shard.Version;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.cutline.shard.document.Cells;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -24,7 +24,9 @@ import org.apache.lucene.util.BytesRef;
 
 /** The newest writes of a shard, in memory and readable at once. One thread appends, under the shard's write lock. */
 public final class Memtable extends Part {
-    private static final int BYTES_PER_ENTRY = 80;
+
+    /** For its number, its place and its slot among the ids. */
+    private static final long BYTES_PER_ENTRY = 48;
 
     /** A few documents of this size can take seconds to flush. */
     private static final int WIDE_BYTES = 2 * Shard.WIDE_SOURCE_BYTES;
@@ -33,11 +35,10 @@ public final class Memtable extends Part {
     private final IdTable newest = new IdTable(entry -> entry(entry).idBytes());
 
     /** Packed as documents whose one value is the time of deletion. */
-    private final List<Document> tombstones = new ArrayList<>();
+    private final DocumentPages tombstones = new DocumentPages();
 
     private final Map<String, MemtableTerms> terms = new ConcurrentHashMap<>();
-    private volatile Document[] documents = new Document[16];
-    private volatile int rows;
+    private final DocumentPages documents = new DocumentPages();
     private volatile Mapping mapping = Mapping.EMPTY;
     /** Without the indices of terms, which keep their own count. */
     private volatile long bytes;
@@ -49,50 +50,50 @@ public final class Memtable extends Part {
         super(cache, shard, history);
     }
 
-    public void add(Document document, Mapping writtenUnder) {
-        int row = rows;
+    public Document add(BytesRef id, Version version, Cells cells, Mapping writtenUnder) {
         if (writtenUnder.fields().size() > mapping.fields().size()) {
             mapping = writtenUnder;
         }
-        if (row == documents.length) {
-            documents = Arrays.copyOf(documents, 2 * row);
-        }
-        documents[row] = document;
-        rows = row + 1;
-        enter(document, row);
-    }
-
-    public void add(Newest.Tombstone tombstone) {
-        Object[] deletedAt = {tombstone.deletedAtMillis()};
-        tombstones.add(new Document(tombstone.id(), tombstone.version(), BytesRef.EMPTY_BYTES, deletedAt));
-        enter(tombstones.getLast(), ~(tombstones.size() - 1));
-    }
-
-    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread appends.
-    private void enter(Document document, int entry) {
-        newest.put(document.idBytes(), entry);
-        bytes += BYTES_PER_ENTRY + document.sizeInBytes();
+        Document document = documents.add(id, version, cells);
+        long grownBytes = enter(id, documents.size() - 1);
         if (document.sizeInBytes() > WIDE_BYTES) {
-            wideBytes += document.sizeInBytes();
+            wideBytes = wideBytes() + grownBytes;
         }
+        return document;
+    }
+
+    public void addTombstone(BytesRef id, Version version, long deletedAtMillis) {
+        tombstones.add(id, version, Cells.of(BytesRef.EMPTY_BYTES, new Object[] {deletedAtMillis}));
+        enter(id, ~(tombstones.size() - 1));
+    }
+
+    /** Says by how much the memtable has grown. */
+    private long enter(BytesRef id, int entry) {
+        newest.put(id, entry);
+        long before = bytes;
+        bytes = documents.bytes() + tombstones.bytes() + BYTES_PER_ENTRY * (documents.size() + tombstones.size());
+        return bytes - before;
     }
 
     private Document entry(int entry) {
-        return entry >= 0 ? documents[entry] : tombstones.get(~entry);
+        return entry >= 0 ? documents.get(entry) : tombstones.get(~entry);
+    }
+
+    private Stream<Document> documents() {
+        return IntStream.range(0, rows()).mapToObj(documents::get);
     }
 
     /** The first that have not expired, from a sequence number on. Only under the shard's write lock. */
     public List<Newest.Tombstone> tombstones(long fromSeqNo, long expiredThroughMillis, int most) {
-        return tombstones.stream()
-                .dropWhile(each -> each.version().seqNo() < fromSeqNo)
-                .map(Memtable::unpack)
+        return IntStream.range(tombstones.countThrough(Math.max(fromSeqNo, 0) - 1), tombstones.size())
+                .mapToObj(i -> unpack(tombstones.get(i)))
                 .filter(each -> each.deletedAtMillis() > expiredThroughMillis)
                 .limit(most)
                 .toList();
     }
 
     private static Newest.Tombstone unpack(Document tombstone) {
-        return new Newest.Tombstone(tombstone.version(), tombstone.id(), (Long) tombstone.value(0));
+        return new Newest.Tombstone(tombstone.version(), tombstone.id(), tombstone.code(0));
     }
 
     /** The longest that any of its rows was written under. */
@@ -135,7 +136,7 @@ public final class Memtable extends Part {
      */
     public long bytesToFlush(long bufferBytes, long wordBytes) {
         SegmentLayout layout = layout();
-        LongSummaryStatistics each = Arrays.stream(documents, 0, rows)
+        LongSummaryStatistics each = documents()
                 .mapToLong(document -> layout.bufferedBytes(document, wordBytes))
                 .summaryStatistics();
         return layout.bytesOfWriters() + Math.min(bytes + each.getSum(), bufferBytes + Math.max(0, each.getMax()));
@@ -148,7 +149,7 @@ public final class Memtable extends Part {
     /** Those for which some row has a value. Only once appends have stopped. */
     public Stream<String> fieldsInUse() {
         return IntStream.range(0, mapping.fields().size())
-                .filter(position -> Arrays.stream(documents, 0, rows).anyMatch(row -> row.hasValue(position)))
+                .filter(position -> documents().anyMatch(row -> row.hasValue(position)))
                 .mapToObj(position -> mapping.fields().get(position).name());
     }
 
@@ -164,7 +165,7 @@ public final class Memtable extends Part {
                 .mapToObj(i -> unpack(tombstones.get(i)));
         SegmentLayout layout = layout();
         return Stream.concat(
-                        IntStream.range(0, rows)
+                        IntStream.range(0, rows())
                                 .filter(row -> endVersions().isVisible(row, floorSeqNo))
                                 .mapToObj(this::entry)
                                 .map(row -> columns ? layout.fields(row, crowding) : layout.sourceOnly(row, crowding)),
@@ -178,7 +179,7 @@ public final class Memtable extends Part {
 
     @Override
     public int rows() {
-        return rows;
+        return documents.size();
     }
 
     @Override
@@ -188,12 +189,12 @@ public final class Memtable extends Part {
 
     @Override
     public long seqNo(int row) {
-        return documents[row].seqNo();
+        return documents.seqNo(row);
     }
 
     @Override
     public Codes seqNos() {
-        int count = rows;
+        int count = rows();
         Codes.Builder numbers = new Codes.Builder(count, null);
         for (int row = 0; row < count; row++) {
             numbers.add(seqNo(row));
@@ -203,25 +204,7 @@ public final class Memtable extends Part {
 
     @Override
     public int rowsThrough(long seqNo) {
-        int high = rows;
-        if (high == 0 || seqNo < seqNo(0)) {
-            return 0;
-        }
-        // Readers are seldom far behind, so look back in growing steps before bisecting.
-        int low = high - 1;
-        for (int step = 1; seqNo(low) > seqNo; step *= 2) {
-            high = low;
-            low = Math.max(0, low - step);
-        }
-        while (low + 1 < high) {
-            int middle = (low + high) >>> 1;
-            if (seqNo(middle) <= seqNo) {
-                low = middle;
-            } else {
-                high = middle;
-            }
-        }
-        return high;
+        return documents.countThrough(seqNo);
     }
 
     @Override
@@ -245,7 +228,7 @@ public final class Memtable extends Part {
 
     @Override
     Sources sources() {
-        return row -> BytesRef.deepCopyOf(documents[row].source()).bytes;
+        return row -> BytesRef.deepCopyOf(documents.get(row).source()).bytes;
     }
 
     @Override
@@ -253,7 +236,7 @@ public final class Memtable extends Part {
         IntFunction<Object> values = values(column);
         int cell = cellOf(column);
         for (int i = 0; i < count; i++) {
-            if (!admits.test(documents[picked[i]].sizeOfCell(cell))) {
+            if (!admits.test(documents.get(picked[i]).sizeOfCell(cell))) {
                 return i;
             }
             into[offset + i] = values.apply(picked[i]);
@@ -291,9 +274,14 @@ public final class Memtable extends Part {
 
     @Override
     boolean loadField(Column column, int size, Codes.Builder into) {
-        IntFunction<Object> values = values(column.name());
+        int position = Document.position(mapping, column.name());
         for (int row = into.size(); row < size; row++) {
-            if (!into.addValue(values.apply(row))) {
+            Document document = documents.get(row);
+            if (!document.hasValue(position)) {
+                into.addNull();
+            } else if (!document.isText(position)) {
+                into.add(document.code(position));
+            } else if (!into.addValue(document.value(position))) {
                 return false;
             }
         }
@@ -302,12 +290,14 @@ public final class Memtable extends Part {
 
     /** The column's value by row, for the rows there are now. */
     private IntFunction<Object> values(String column) {
-        Document[] known = documents;
+
         if (column.equals(Column.SOURCE.name())) {
-            return row -> known[row].sourceText();
+            return row -> documents.get(row).sourceText();
         }
         int position = Document.position(mapping, column);
-        return isId(column) ? row -> known[row].id() : row -> known[row].value(position);
+        return isId(column)
+                ? row -> documents.get(row).id()
+                : row -> documents.get(row).value(position);
     }
 
     private static boolean isId(String column) {

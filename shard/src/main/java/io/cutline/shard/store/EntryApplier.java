@@ -7,6 +7,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.document.Cells;
 import io.cutline.shard.document.DocumentParser;
 import io.cutline.shard.document.Patch;
 import io.cutline.shard.part.Change;
@@ -15,6 +16,7 @@ import io.cutline.shard.part.Newest;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
+import org.apache.lucene.util.BytesRef;
 
 /** Applies the writes of one log entry to a view's open memtable. A write is checked in full before it changes anything. */
 final class EntryApplier {
@@ -148,7 +150,7 @@ final class EntryApplier {
         Patch.Result patched = patch.applyTo(before);
         Object[] values = parser.parsePatched(patched.source(), update.doc());
         return patched.changed() || !update.detectNoop()
-                ? put(update.id(), old, patched.source(), values, number)
+                ? put(update.id(), old, Cells.of(patched.source(), values), number)
                 : new WriteResult.Unchanged(old.version());
     }
 
@@ -169,7 +171,8 @@ final class EntryApplier {
         }
         Version version = supersede(old, found ? -1 : 0, number);
         view.openMemtable()
-                .add(new Newest.Tombstone(version, delete.id(), progress.clock().millis()));
+                .addTombstone(
+                        new BytesRef(delete.id()), version, progress.clock().millis());
         link(old, null);
         return found
                 ? new WriteResult.Applied(WriteResult.Effect.DELETED, version)
@@ -178,14 +181,13 @@ final class EntryApplier {
 
     private WriteResult put(String id, Newest old, byte[] source, long number) {
         turn.growTo(bytesOfCopies(source.length));
-        return put(id, old, source, parser.parse(source), number);
+        return put(id, old, parser.cellsOf(source), number);
     }
 
-    private WriteResult put(String id, Newest old, byte[] source, Object[] values, long number) {
+    private WriteResult put(String id, Newest old, Cells cells, long number) {
         boolean replaces = old instanceof Newest.Row;
         Version version = supersede(old, replaces ? 0 : 1, number);
-        Document document = new Document(id, version, source, values);
-        view.openMemtable().add(document, parser.mapping());
+        Document document = view.openMemtable().add(new BytesRef(id), version, cells, parser.mapping());
         link(old, document);
         return new WriteResult.Applied(replaces ? WriteResult.Effect.UPDATED : WriteResult.Effect.CREATED, version);
     }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.Version;
+import io.cutline.shard.document.Cells;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 
 class ChangeTest {
@@ -16,7 +18,8 @@ class ChangeTest {
         Change last = follower;
         int[] sizes = {1 << 20, 1 << 20, 10, 1 << 20};
         for (int n = 0; n < sizes.length; n++) {
-            Document document = new Document("d" + n, new Version(n, 1, 1), new byte[sizes[n]], new Object[0]);
+            Document document = new DocumentPages()
+                    .add(new BytesRef("d" + n), new Version(n, 1, 1), Cells.of(new byte[sizes[n]], new Object[0]));
             last = last.then(Change.NO_ROW, document, Mapping.EMPTY);
         }
 

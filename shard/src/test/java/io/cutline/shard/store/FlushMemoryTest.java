@@ -100,7 +100,7 @@ class FlushMemoryTest {
         diskWorks = new CompletableFuture<>();
 
         for (Shard shard : shards.subList(0, 2)) {
-            runUntilItWaits(() -> apply(shard, words("d", 0, 200_000)));
+            runUntilItWaits(() -> apply(shard, words("d", 0, 300_000)));
         }
         assertThat(atDisk).hasValue(1);
         runUntilItWaits(shards.get(2)::commit);
@@ -122,7 +122,7 @@ class FlushMemoryTest {
     void aTinyUpdateOfAWideDocumentWaitsUntilAnotherHasBeenFlushed() throws Exception {
         List<Shard> shards = open(2);
         for (Shard shard : shards) {
-            apply(shard, words("d", 0, 200_000));
+            apply(shard, words("d", 0, 300_000));
         }
         Write update =
                 new Write.Update("d", "{\"n\":1}".getBytes(StandardCharsets.UTF_8), Optional.empty(), Optional.empty());
