@@ -16,6 +16,8 @@ public enum MemoryUse {
     WIDE_DOCUMENTS,
     /** What Lucene knows of the fields of wide segments. At its limit, new ones are written without columns. */
     FIELDS,
+    /** What open segments keep: filters of ids, and a bounded share of tables for decoding. It is never refused. */
+    SEGMENTS,
     /** They spill, or start over. The guarantee is kept for light queries. */
     QUERIES,
     /** Messages of the PostgreSQL protocol, while they are read. */

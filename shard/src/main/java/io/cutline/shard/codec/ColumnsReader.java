@@ -20,7 +20,7 @@ import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.IOUtils;
 
-/** A segment's columns, as {@link ColumnsWriter} left them. One that has a value for every entry may be read in any order. */
+/** A segment's columns, as {@link ColumnsWriter} left them. One whose entries are an unbroken stretch may be read in any order. */
 public final class ColumnsReader extends DocValuesProducer {
     private final IndexInput file;
     private final Map<String, StoredColumn> columns = new HashMap<>();

@@ -18,9 +18,6 @@ import org.apache.lucene.util.IOSupplier;
  * bits of their hashes. Every write asks each segment for its id, and most lack it, so a filter on the heap comes first.
  */
 final class IdColumn {
-    /** What writing takes of the heap for each entry. */
-    static final int BYTES_TO_WRITE = 10;
-
     private static final int PER_BUCKET = 4;
     private static final int PRINT_BITS = 4;
     private static final int PRINT_MASK = (1 << PRINT_BITS) - 1;

@@ -43,7 +43,8 @@ final class Numbers {
             int place = index & (NumberBlock.SIZE - 1);
             int width = block.width();
             return block.number(
-                    place, width == 0 ? 0 : BitWriter.read(in, firstBit + (long) place * width) >>> (Long.SIZE - width));
+                    place,
+                    width == 0 ? 0 : BitWriter.read(in, firstBit + (long) place * width) >>> (Long.SIZE - width));
         }
 
         private void enter(int number) throws IOException {

@@ -168,8 +168,8 @@ public final class Memtable extends Part {
                         IntStream.range(0, rows())
                                 .filter(row -> endVersions().isVisible(row, floorSeqNo))
                                 .mapToObj(this::entry)
-                                .map(row -> columns ? layout.fields(row, crowding) : layout.sourceOnly(row, crowding)),
-                        standing.map(tombstone -> layout.fields(tombstone, crowding)))
+                                .map(row -> columns ? layout.fields(row, crowding) : layout.sourceOnly(row)),
+                        standing.map(tombstone -> layout.fields(tombstone)))
                 .iterator();
     }
 

@@ -4,10 +4,9 @@ import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
-import io.cutline.core.expr.value.Values;
 import io.cutline.core.expr.value.Words;
-import io.cutline.shard.BloomFilter;
 import io.cutline.shard.Version;
+import io.cutline.shard.codec.IdFinder;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
@@ -36,40 +35,38 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.util.StringHelper;
 
 /** One Lucene segment, laid out as {@link SegmentLayout} says. A row's number is its Lucene document number. */
 public final class Segment extends Part {
     /** What seeking one term costs, in terms read in order. */
     private static final int SEEK_COST = 8;
 
-    private static final int FILTER_BITS_PER_ID = 8;
-
     private final SegmentReader reader;
+    private final boolean isOlder;
     private final int rows;
     private final int rowsThroughLastSourceOnly;
     private final int readBufferBytes;
     private final Codes seqNos;
-    /** Every write asks each segment for its id, and most lack it. */
-    private final BloomFilter idFilter;
 
-    private final TermsEnum ids;
-    private PostingsEnum idPostings;
+    /** For {@link #newest}. */
+    private final Entries lookUps;
 
     public Segment(ColumnCache cache, int shard, MappingHistory history, SegmentReader reader) throws IOException {
         super(cache, shard, history);
         this.reader = reader;
-        this.rows = Math.min(
-                reader.maxDoc(),
-                DocValues.getNumeric(reader, SegmentLayout.DELETED_AT).nextDoc());
+        this.isOlder = OlderLayout.isOf(reader);
+        this.rows = SegmentLayout.rowsOf(reader);
         this.rowsThroughLastSourceOnly = lastOf(DocValues.getNumeric(reader, SegmentLayout.SOURCE_ONLY)) + 1;
-        this.idFilter = filterOf(reader.terms(SegmentLayout.ID));
-        this.ids = reader.terms(SegmentLayout.ID).iterator();
         Codes.Builder numbers = new Codes.Builder(rows, null);
         loadNumbers(DocValues.getNumeric(reader, SegmentLayout.SEQ_NO), numbers);
         this.seqNos = numbers.pack();
-        BinaryDocValues sources = DocValues.getBinary(reader, SegmentLayout.SOURCE);
-        this.readBufferBytes = rows > 0 && sources.advanceExact(0) ? sources.binaryValue().bytes.length : 0;
+        this.readBufferBytes = SegmentSources.widest(reader);
+        this.lookUps = new Entries();
+    }
+
+    /** Whether it still awaits its {@link Conversion}. */
+    public boolean isOlder() {
+        return isOlder;
     }
 
     public String name() {
@@ -91,7 +88,7 @@ public final class Segment extends Part {
         return reader.maxDoc();
     }
 
-    /** Lucene's buffer has the length of the widest source. No other value is wider. */
+    /** A row's values and its shape together are about as wide as its source. */
     @Override
     public int readBufferBytes() {
         return readBufferBytes;
@@ -111,30 +108,22 @@ public final class Segment extends Part {
 
     /** The first that have not expired, from a sequence number on. */
     public List<Newest.Tombstone> tombstones(long fromSeqNo, long expiredThroughMillis, int most) throws IOException {
-        NumericDocValues seqNo = DocValues.getNumeric(reader, SegmentLayout.SEQ_NO);
-        NumericDocValues deletedAt = DocValues.getNumeric(reader, SegmentLayout.DELETED_AT);
+        Entries entries = new Entries();
+        // Numbers and times both rise.
         int first = rows;
-        while (first < entries()
-                && seqNo.advanceExact(first)
-                && deletedAt.advanceExact(first)
-                && (seqNo.longValue() < fromSeqNo || deletedAt.longValue() <= expiredThroughMillis)) {
-            first++;
-        }
-        var found = new Newest.Tombstone[Math.min(most, entries() - first)];
-        TermsEnum terms = found.length == 0
-                ? TermsEnum.EMPTY
-                : reader.terms(SegmentLayout.ID).iterator();
-        PostingsEnum docs = null;
-        for (BytesRef id = terms.next(); id != null; id = terms.next()) {
-            docs = terms.postings(docs, PostingsEnum.NONE);
-            for (int doc = docs.advance(first); doc < first + found.length; doc = docs.nextDoc()) {
-                found[doc - first] = new Newest.Tombstone(
-                        version(number(SegmentLayout.SEQ_NO, doc), doc),
-                        id.utf8ToString(),
-                        number(SegmentLayout.DELETED_AT, doc));
+        for (int end = entries(); first < end; ) {
+            int middle = (first + end) >>> 1;
+            if (entries.seqNos.of(middle) < fromSeqNo || entries.deletedAt.of(middle) <= expiredThroughMillis) {
+                first = middle + 1;
+            } else {
+                end = middle;
             }
         }
-        return List.of(found);
+        List<Newest.Tombstone> found = new ArrayList<>();
+        for (int entry = first; entry < entries() && found.size() < most; entry++) {
+            found.add(entries.tombstone(entry, entries.ids.idOf(entry)));
+        }
+        return found;
     }
 
     @Override
@@ -164,34 +153,23 @@ public final class Segment extends Part {
 
     @Override
     public Newest newest(BytesRef id) throws IOException {
-        if (!idFilter.mayContain(hashOf(id)) || !ids.seekExact(id)) {
+        int row = lookUps.ids.last(id);
+        if (row == IdFinder.NONE) {
             return null;
         }
-        idPostings = ids.postings(idPostings, PostingsEnum.NONE);
-        int row = -1;
-        int tombstone = -1;
-        for (int doc = idPostings.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = idPostings.nextDoc()) {
-            if (doc < rows) {
-                row = doc;
-            } else {
-                tombstone = doc;
-            }
+        int tombstone = row;
+        while (row >= rows) {
+            row = lookUps.ids.previous();
         }
-        long deletedBy = tombstone < 0 ? -1 : number(SegmentLayout.SEQ_NO, tombstone);
-        if (row >= 0 && seqNo(row) > deletedBy) {
-            return new Newest.Row(version(seqNo(row), row), this, row);
+        if (row == tombstone || (row != IdFinder.NONE && seqNo(row) > lookUps.seqNos.of(tombstone))) {
+            return new Newest.Row(lookUps.version(seqNo(row), row), this, row);
         }
-        return new Newest.Tombstone(
-                version(deletedBy, tombstone), id.utf8ToString(), number(SegmentLayout.DELETED_AT, tombstone));
+        return lookUps.tombstone(tombstone, id);
     }
 
     @Override
     Sources sources() throws IOException {
-        BinaryDocValues sources = reader.getBinaryDocValues(SegmentLayout.SOURCE);
-        return row -> {
-            sources.advanceExact(row);
-            return BytesRef.deepCopyOf(sources.binaryValue()).bytes;
-        };
+        return SegmentSources.of(reader);
     }
 
     @Override
@@ -215,6 +193,13 @@ public final class Segment extends Part {
     }
 
     private Texts texts(String column) throws IOException {
+        if (isId(column)) {
+            return SegmentLayout.idsOf(reader)::idOf;
+        }
+        if (column.equals(Column.SOURCE.name())) {
+            Sources sources = sources();
+            return row -> new BytesRef(sources.of(row));
+        }
         String name = SegmentLayout.nameOf(column);
         if (isStoredByRow(column)) {
             BinaryDocValues values = reader.getBinaryDocValues(name);
@@ -272,16 +257,27 @@ public final class Segment extends Part {
 
     @Override
     public boolean hasTerms(String column) {
-        return !column.equals(SegmentLayout.SOURCE) && isStoredByRow(column);
+        return !column.equals(Column.SOURCE.name()) && isStoredByRow(column);
+    }
+
+    private static boolean isId(String column) {
+        return column.equals(Column.ID.name());
     }
 
     private boolean isStoredByRow(String column) {
+        if (isId(column) || column.equals(Column.SOURCE.name())) {
+            return true;
+        }
         FieldInfo field = reader.getFieldInfos().fieldInfo(SegmentLayout.nameOf(column));
         return field != null && field.getDocValuesType() == DocValuesType.BINARY;
     }
 
     @Override
     public void collectTerms(String column, Set<String> wanted, int from, int to, RowSet into) throws IOException {
+        if (isId(column)) {
+            collectIds(wanted, from, to, into);
+            return;
+        }
         Terms terms = Terms.getTerms(reader, SegmentLayout.nameOf(column));
         TermsEnum term = terms.iterator();
         if ((long) SEEK_COST * wanted.size() < terms.size()) {
@@ -297,8 +293,25 @@ public final class Segment extends Part {
                 }
             }
         }
-        if (!column.equals(SegmentLayout.ID)) {
-            collectUnfinished(column, terms.iterator(), wanted, from, to, into);
+        collectUnfinished(column, terms.iterator(), wanted, from, to, into);
+    }
+
+    private void collectIds(Set<String> wanted, int from, int to, RowSet into) throws IOException {
+        IdFinder ids = SegmentLayout.idsOf(reader);
+        if (wanted.size() > to - from) {
+            for (int row = from; row < to; row++) {
+                if (wanted.contains(ids.idOf(row).utf8ToString())) {
+                    into.add(row);
+                }
+            }
+            return;
+        }
+        for (String id : wanted) {
+            for (int row = ids.last(new BytesRef(id)); row >= from; row = ids.previous()) {
+                if (row < to) {
+                    into.add(row);
+                }
+            }
         }
     }
 
@@ -384,27 +397,40 @@ public final class Segment extends Part {
         return last;
     }
 
-    private static BloomFilter filterOf(Terms ids) throws IOException {
-        BloomFilter filter = new BloomFilter(ids.size(), FILTER_BITS_PER_ID);
-        TermsEnum each = ids.iterator();
-        for (BytesRef id = each.next(); id != null; id = each.next()) {
-            filter.add(hashOf(id));
+    /** Reads the ids and versions of entries, in any order. For one thread. */
+    private final class Entries {
+        final IdFinder ids;
+        final NumberField seqNos = new NumberField(SegmentLayout.SEQ_NO);
+        final NumberField deletedAt = new NumberField(SegmentLayout.DELETED_AT);
+        private final NumberField terms = new NumberField(SegmentLayout.TERM);
+        private final NumberField versions = new NumberField(SegmentLayout.VERSION);
+
+        Entries() throws IOException {
+            ids = SegmentLayout.idsOf(reader);
         }
-        return filter;
+
+        Version version(long seqNo, int entry) throws IOException {
+            return new Version(seqNo, terms.of(entry), versions.of(entry));
+        }
+
+        Newest.Tombstone tombstone(int entry, BytesRef id) throws IOException {
+            return new Newest.Tombstone(version(seqNos.of(entry), entry), id.utf8ToString(), deletedAt.of(entry));
+        }
     }
 
-    /** Not with the seed that routes ids, whose hashes are alike within a shard. */
-    private static long hashOf(BytesRef id) {
-        return Values.mix(StringHelper.murmurhash3_x86_32(id, 1));
-    }
+    /** One that an unbroken stretch of entries have. Only our own codec can go back in it. */
+    private final class NumberField {
+        private final String name;
+        private NumericDocValues values;
 
-    private Version version(long seqNo, int doc) throws IOException {
-        return new Version(seqNo, number(SegmentLayout.TERM, doc), number(SegmentLayout.VERSION, doc));
-    }
+        NumberField(String name) {
+            this.name = name;
+        }
 
-    private long number(String field, int doc) throws IOException {
-        NumericDocValues values = reader.getNumericDocValues(field);
-        values.advanceExact(doc);
-        return values.longValue();
+        long of(int entry) throws IOException {
+            values = values == null || isOlder ? reader.getNumericDocValues(name) : values;
+            values.advanceExact(entry);
+            return values.longValue();
+        }
     }
 }

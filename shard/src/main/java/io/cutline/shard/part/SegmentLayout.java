@@ -5,31 +5,45 @@ import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.shard.Version;
+import io.cutline.shard.codec.ColumnsReader;
+import io.cutline.shard.codec.IdFinder;
+import io.cutline.shard.codec.SegmentCodec;
 import io.cutline.shard.column.Coding;
+import io.cutline.shard.shape.Cell;
+import io.cutline.shard.shape.Shape;
+import io.cutline.shard.shape.ShapeCutter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.document.BinaryDocValuesField;
-import org.apache.lucene.document.Field;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.SortedDocValuesField;
-import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.util.BytesRef;
 
 /**
- * How documents and tombstones lie in Lucene. Everything is a doc value, the source too, so that reading one document
- * decompresses no others. Only ids and the words of text are inverted.
+ * How documents and tombstones lie in Lucene. Everything is a doc value, and a source is kept as its {@link Shape}. Only the words of
+ * text are inverted. An instance is for one thread.
  */
 public final class SegmentLayout {
-    static final String ID = Column.ID.name();
+    static final String ID = SegmentCodec.IDS;
     static final String SEQ_NO = Column.SEQ_NO.name();
     static final String TERM = "_primary_term";
     static final String VERSION = "_version";
-    static final String SOURCE = Column.SOURCE.name();
+    static final String SHAPE = SegmentCodec.SHAPES;
     static final String DELETED_AT = "_deleted_at";
+
+    /** The length of a source, only if it {@link #isWide}. */
+    static final String WIDE_LENGTH = "_wide_length";
 
     /** Marks a row whose values are only in its source. Merges carry it with the row. */
     static final String SOURCE_ONLY = "_source_only";
@@ -39,8 +53,7 @@ public final class SegmentLayout {
             new SortField(DELETED_AT, SortField.Type.LONG, false, Long.MIN_VALUE),
             new SortField(SEQ_NO, SortField.Type.LONG));
 
-    /** In place of a position in the mapping. */
-    private static final int ID_POSITION = -1;
+    private static final int MOST_NARROW_BYTES = 32 << 10;
 
     /** If no word of a text comes twice. */
     private static final int BUFFERED_PER_BYTE_OF_TEXT = 12;
@@ -53,6 +66,52 @@ public final class SegmentLayout {
     /** By position. Earlier rows may hold another field's value there, and would never be read by it. */
     private final long[] storedFrom;
 
+    /** By Lucene's name. A shape has slots only for what was put in these, and so handed to Lucene. */
+    private final Map<String, StoredCell> cells = new HashMap<>();
+
+    private final List<StoredCell> cellsByPosition;
+    private final ShapeCutter cutter = new ShapeCutter(cells::get);
+
+    /** Counts the rows that have been laid out. */
+    private long row;
+
+    private final class StoredCell implements Cell {
+        private final String name;
+        private long storedFor = -1;
+        private long code;
+        private BytesRef text;
+
+        StoredCell(String name) {
+            this.name = name;
+        }
+
+        IndexableField number(long value) {
+            storedFor = row;
+            code = value;
+            text = null;
+            return new NumericDocValuesField(name, value);
+        }
+
+        IndexableField keyword(BytesRef value) {
+            return new SortedDocValuesField(name, note(value));
+        }
+
+        IndexableField bytes(BytesRef value) {
+            return new BinaryDocValuesField(name, note(value));
+        }
+
+        private BytesRef note(BytesRef value) {
+            storedFor = row;
+            text = value;
+            return value;
+        }
+
+        @Override
+        public boolean read(Value into) {
+            return storedFor == row && (text == null ? into.set(code) : into.set(text));
+        }
+    }
+
     SegmentLayout(Mapping mapping, MappingHistory history) {
         storedFrom = mapping.fields().stream()
                 .mapToLong(field -> history.firstSeqNo(field.column()).orElse(Long.MAX_VALUE))
@@ -60,11 +119,33 @@ public final class SegmentLayout {
         this.mapping = mapping;
         this.names =
                 mapping.fields().stream().map(field -> nameOf(field.name())).toList();
+        cellsByPosition = names.stream().map(this::cell).toList();
+    }
+
+    /** A column must be named here before the first row is laid out, for shapes to use it. */
+    private StoredCell cell(String name) {
+        return cells.computeIfAbsent(name, StoredCell::new);
     }
 
     /** A column's name in Lucene. The prefix keeps a user's fields apart from ours. */
     static String nameOf(String column) {
-        return column.equals(ID) || column.equals(SOURCE) ? column : "f." + column;
+        return Shape.FIELD + column;
+    }
+
+    static boolean isWide(int sourceBytes) {
+        return sourceBytes > MOST_NARROW_BYTES;
+    }
+
+    /** Its other entries are tombstones. */
+    static int rowsOf(LeafReader segment) throws IOException {
+        return Math.min(
+                segment.maxDoc(), DocValues.getNumeric(segment, DELETED_AT).nextDoc());
+    }
+
+    static IdFinder idsOf(CodecReader segment) throws IOException {
+        return segment.getDocValuesReader() instanceof ColumnsReader columns
+                ? columns.idFinder()
+                : new OlderLayout.Ids(segment);
     }
 
     static DocValuesType kindOf(FieldType type) {
@@ -87,59 +168,65 @@ public final class SegmentLayout {
                 textBytes += document.sizeOfCell(Document.cellOf(position));
             }
         }
-        return document.sizeInBytes() + Math.min(BUFFERED_PER_BYTE_OF_TEXT * textBytes, wordBytes + textBytes);
+        // A source is cut into one buffer, and spelled back into another.
+        int sourceBytes = document.source().length;
+        long cutBytes = isWide(sourceBytes) ? 2L * sourceBytes : 0;
+        return document.sizeInBytes()
+                + cutBytes
+                + Math.min(BUFFERED_PER_BYTE_OF_TEXT * textBytes, wordBytes + textBytes);
     }
 
-    List<IndexableField> sourceOnly(Document document, Crowding crowding) {
-        List<IndexableField> fields = idAndSource(document, crowding);
+    List<IndexableField> sourceOnly(Document document) {
+        List<IndexableField> fields = identity(document.idBytes(), document.version());
         fields.add(new NumericDocValuesField(SOURCE_ONLY, 1));
-        return fields;
+        return withShape(document.source(), fields);
     }
 
     List<IndexableField> fields(Document document, Crowding crowding) {
         long seqNo = document.seqNo();
-        List<IndexableField> fields = idAndSource(document, crowding);
+        List<IndexableField> fields = identity(document.idBytes(), document.version());
         for (int position = 0; position < names.size(); position++) {
-            String name = names.get(position);
-            if (seqNo < storedFrom[position]) {
+            StoredCell cell = cellsByPosition.get(position);
+            if (seqNo < storedFrom[position] || !document.hasValue(position)) {
                 continue;
             }
             if (!document.isText(position)) {
-                Object value = document.value(position);
-                if (value != null) {
-                    fields.add(new NumericDocValuesField(name, Coding.of(value)));
-                }
+                fields.add(cell.number(Coding.of(document.value(position))));
             } else if (mapping.fields().get(position).type().isFullText()) {
-                fields.add(new WordsField(name, document.utf8(position), position, crowding));
-                fields.add(new BinaryDocValuesField(name, document.utf8(position)));
+                fields.add(new WordsField(cell.name, document.utf8(position), position, crowding));
+                fields.add(cell.bytes(document.utf8(position)));
             } else {
                 BytesRef keyword = document.utf8(position);
                 crowding.add(position, keyword);
-                fields.add(new SortedDocValuesField(name, keyword));
+                fields.add(cell.keyword(keyword));
             }
         }
-        return fields;
+        return withShape(document.source(), fields);
     }
 
-    List<IndexableField> fields(Newest.Tombstone tombstone, Crowding crowding) {
-        List<IndexableField> fields = identity(new BytesRef(tombstone.id()), tombstone.version(), crowding);
-        // Lucene wants a field to have the same structures in every document that has it.
-        fields.add(new BinaryDocValuesField(ID, new BytesRef()));
+    List<IndexableField> fields(Newest.Tombstone tombstone) {
+        List<IndexableField> fields = identity(new BytesRef(tombstone.id()), tombstone.version());
         fields.add(new NumericDocValuesField(DELETED_AT, tombstone.deletedAtMillis()));
         return fields;
     }
 
-    private List<IndexableField> idAndSource(Document document, Crowding crowding) {
-        List<IndexableField> fields = identity(document.idBytes(), document.version(), crowding);
-        fields.add(new BinaryDocValuesField(ID, document.idBytes()));
-        fields.add(new BinaryDocValuesField(SOURCE, document.source()));
+    /** Comes after all the row's cells, and ends the row. */
+    private List<IndexableField> withShape(BytesRef source, List<IndexableField> fields) {
+        try {
+            fields.add(new BinaryDocValuesField(SHAPE, cutter.cut(source)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (isWide(source.length)) {
+            fields.add(new NumericDocValuesField(WIDE_LENGTH, source.length));
+        }
+        row++;
         return fields;
     }
 
-    private List<IndexableField> identity(BytesRef id, Version version, Crowding crowding) {
-        crowding.add(ID_POSITION, id);
+    private List<IndexableField> identity(BytesRef id, Version version) {
         List<IndexableField> fields = new ArrayList<>(8 + names.size());
-        fields.add(new StringField(ID, id, Field.Store.NO));
+        fields.add(new BinaryDocValuesField(ID, id));
         fields.add(new NumericDocValuesField(SEQ_NO, version.seqNo()));
         fields.add(new NumericDocValuesField(TERM, version.term()));
         fields.add(new NumericDocValuesField(VERSION, version.number()));

@@ -16,7 +16,6 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedDocValues;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
 
 /** Compares the values that segments hold with their sources, for a shard that did not note as what it parsed them. */
@@ -50,12 +49,10 @@ public final class StoredValues {
             columns.add(cells(segment, field));
         }
         NumericDocValues seqNos = DocValues.getNumeric(segment, SegmentLayout.SEQ_NO);
-        BinaryDocValues sources = DocValues.getBinary(segment, SegmentLayout.SOURCE);
-        for (int row = sources.nextDoc(); row != DocIdSetIterator.NO_MORE_DOCS; row = sources.nextDoc()) {
-            BytesRef source = sources.binaryValue();
-            // The buffer is as long as the segment's widest source.
-            turn.growTo((long) MEMORY_PER_SOURCE_BYTE * source.bytes.length);
-            Object[] values = parser.parseStored(BytesRef.deepCopyOf(source).bytes);
+        turn.growTo((long) MEMORY_PER_SOURCE_BYTE * SegmentSources.widest(segment));
+        Part.Sources sources = SegmentSources.of(segment);
+        for (int row = 0, rows = SegmentLayout.rowsOf(segment); row < rows; row++) {
+            Object[] values = parser.parseStored(sources.of(row));
             seqNos.advanceExact(row);
             for (int position = 0; position < values.length; position++) {
                 if (!columns.get(position).has(row, values[position])) {

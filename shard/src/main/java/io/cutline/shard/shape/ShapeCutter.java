@@ -21,7 +21,6 @@ public final class ShapeCutter {
     private final BytesRefBuilder spelled = new BytesRefBuilder();
     private final StyleFinder styles = new StyleFinder(spelled);
     private final Cell.Value value = new Cell.Value();
-    private final BytesRefBuilder shape = new BytesRefBuilder();
 
     /** Of the column that would hold the current value. Its first letter is set as it is needed. */
     private final BytesRefBuilder name = new BytesRefBuilder();
@@ -31,6 +30,7 @@ public final class ShapeCutter {
     private final boolean[] isArray = new boolean[DEEPEST + 1];
     private final boolean[] liesInArray = new boolean[DEEPEST + 1];
 
+    private BytesRefBuilder shape;
     private byte[] json;
     private int depth;
 
@@ -47,8 +47,10 @@ public final class ShapeCutter {
         nameLengths[0] = name.length();
     }
 
-    /** The shape of the row that the cells are at. The next call overwrites it. */
+    /** The shape of the row that the cells are at. */
     public BytesRef cut(BytesRef source) throws IOException {
+        shape = new BytesRefBuilder();
+        shape.growNoCopy(source.length);
         spelled.growNoCopy(source.length);
         if (!walk(source) || !spellsBack(source)) {
             shape.clear();
@@ -70,7 +72,6 @@ public final class ShapeCutter {
         copied = source.offset;
         depth = 0;
         runHasElement = false;
-        shape.clear();
         slots.rewind();
         int end = source.offset + source.length;
         if (Shape.nextMark(json, copied, end, Shape.SLOT) < end) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CorruptIndexException;
@@ -48,11 +49,17 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
     /** The checksum of each block of a file, which must end in Lucene's checksum. */
     static void takeChecksums(IndexInput input, BlockChecksums into) throws IOException {
         byte[] bytes = new byte[BLOCK_BYTES];
+        long expected = CodecUtil.retrieveChecksum(input);
+        long covered = input.length() - Long.BYTES;
+        // Of the same copies, so that it vouches for the bytes that the blocks' checksums came from.
+        CRC32 whole = new CRC32();
         for (int number = 0; number < blocksIn(input.length()); number++) {
             into.set(number, readBlock(input, number, bytes));
+            whole.update(bytes, 0, Math.clamp(covered - (long) number * BLOCK_BYTES, 0, BLOCK_BYTES));
         }
-        // Afterwards, so that it vouches for the bytes that the blocks' checksums came from.
-        CodecUtil.checksumEntireFile(input);
+        if (whole.getValue() != expected) {
+            throw new CorruptIndexException("the file does not match its checksum", input);
+        }
     }
 
     static int blocksIn(long bytes) {

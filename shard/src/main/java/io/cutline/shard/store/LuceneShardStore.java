@@ -11,6 +11,7 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
+import io.cutline.shard.codec.CodeTables;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.numbering.EpochFiles;
@@ -82,6 +83,7 @@ public final class LuceneShardStore implements ShardStore {
                 new LocalNumberings(mode, cache, background::build, this::checkTerms),
                 new MemtableMemory(limits),
                 new FieldMemory(limits.pool().child(MemoryUse.FIELDS)),
+                new CodeTables(limits.pool().child(MemoryUse.SEGMENTS)),
                 new WritePace(background),
                 new ChangeBacklog(limits.pool().child(MemoryUse.MEMTABLES).limitBytes()),
                 new Turns(limits.pool()),

@@ -14,6 +14,9 @@ final class MergePlan {
     /** A merge reads all its segments side by side. This is enough for the fewest that are merged, with the widest documents. */
     static final long MAX_BUFFER_BYTES = 64 << 20;
 
+    /** The table of ids is built on the heap. All else is streamed. */
+    private static final int BYTES_PER_ENTRY = 12;
+
     private static final int MIN_SEGMENTS = 4;
     private static final int LEAST_GARBAGE_PERCENT = 20;
     private static final int GARBAGE_PERCENT_SPREAD = 13;
@@ -35,6 +38,11 @@ final class MergePlan {
      */
     static int garbagePercent(int shard) {
         return LEAST_GARBAGE_PERCENT + shard % GARBAGE_PERCENT_SPREAD;
+    }
+
+    /** At most what one merge takes of the heap, among segments that have so much in all. */
+    static long bytesToMerge(long entries, long bufferBytes) {
+        return BYTES_PER_ENTRY * Math.min(entries, MAX_ENTRIES) + Math.min(bufferBytes, MAX_BUFFER_BYTES);
     }
 
     static Optional<Run> choose(List<Size> segments, int garbagePercent) {

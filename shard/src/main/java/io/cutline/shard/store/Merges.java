@@ -1,35 +1,63 @@
 package io.cutline.shard.store;
 
+import io.cutline.core.cpu.Deferrable;
+import io.cutline.shard.part.Conversion;
+import io.cutline.shard.part.NeededEntries;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.CodecReader;
-import org.apache.lucene.index.FilterCodecReader;
 import org.apache.lucene.index.FilterMergePolicy;
 import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.index.MergeTrigger;
 import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.index.SegmentCommitInfo;
+import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Has Lucene run a {@link MergePlan}, only when asked and on the thread that asks, leaving out what no reader needs. */
+/**
+ * Has Lucene run a {@link MergePlan}, only when asked and on the thread that asks, leaving out what no reader needs.
+ * When none is due, one older segment is converted. Until then it takes no part in merges.
+ */
 final class Merges extends FilterMergePolicy {
+    private static final Logger LOG = LoggerFactory.getLogger(Merges.class);
+
+    /** A conversion can wait, so it leaves this much of the disk to the logs. */
+    private static final long SPARE_DISK_BYTES = 64 << 20;
+
     /** @param needed the entries to keep */
-    record Served(FixedBitSet needed, int bufferBytes) {}
+    record Served(FixedBitSet needed, int bufferBytes, boolean isOlder) {}
 
     /** By name. */
     private volatile Map<String, Served> served = Map.of();
 
     private final int garbagePercent;
+    private final LongSupplier freeDiskBytes;
+    private final AtomicBoolean converted = new AtomicBoolean();
 
-    Merges(int shard) {
+    /** Segments whose conversion did not read back as the original. They stay as they are. */
+    private final Set<String> inconvertible = ConcurrentHashMap.newKeySet();
+
+    /** Null while none runs. */
+    private volatile Converting converting;
+
+    Merges(int shard, LongSupplier freeDiskBytes) {
         super(NoMergePolicy.INSTANCE);
+        this.freeDiskBytes = freeDiskBytes;
         garbagePercent = MergePlan.garbagePercent(shard);
     }
 
@@ -49,7 +77,9 @@ final class Merges extends FilterMergePolicy {
         for (SegmentCommitInfo segment : segments) {
             // A segment that readers have yet to see is left alone.
             Served kept = known.get(segment.info.name);
-            boolean busy = kept == null || context.getMergingSegments().contains(segment);
+            boolean busy = kept == null
+                    || kept.isOlder()
+                    || context.getMergingSegments().contains(segment);
             int entries = segment.info.maxDoc();
             sizes.add(
                     busy
@@ -58,16 +88,99 @@ final class Merges extends FilterMergePolicy {
         }
         MergeSpecification merges = new MergeSpecification();
         MergePlan.choose(sizes, garbagePercent)
-                .ifPresent(run -> merges.add(new OneMerge(segments.subList(run.from(), run.to())) {
-                    @Override
-                    public CodecReader wrapForMerge(CodecReader reader) {
-                        return new Needed(
-                                reader,
-                                known.get(((SegmentReader) reader).getSegmentName())
-                                        .needed());
-                    }
-                }));
+                .map(run -> mergeOf(segments.subList(run.from(), run.to()), known))
+                .or(() -> conversionAmong(segments, known))
+                .ifPresent(merges::add);
         return merges;
+    }
+
+    private static OneMerge mergeOf(List<SegmentCommitInfo> run, Map<String, Served> known) {
+        return new OneMerge(run) {
+            @Override
+            public CodecReader wrapForMerge(CodecReader reader) {
+                return new NeededEntries(
+                        reader,
+                        known.get(((SegmentReader) reader).getSegmentName()).needed());
+            }
+        };
+    }
+
+    /** The smallest first, which makes room for the next. A segment's files are written, and then copied into one. */
+    private Optional<OneMerge> conversionAmong(List<SegmentCommitInfo> segments, Map<String, Served> known) {
+        return segments.stream()
+                .filter(segment -> converting == null && !inconvertible.contains(segment.info.name))
+                .filter(segment -> known.get(segment.info.name) instanceof Served kept && kept.isOlder())
+                .min(Comparator.comparingLong(Merges::bytesOf))
+                .filter(segment -> 2 * bytesOf(segment) + SPARE_DISK_BYTES <= freeDiskBytes.getAsLong())
+                .map(segment -> {
+                    converting =
+                            new Converting(segment, known.get(segment.info.name).needed());
+                    return converting;
+                });
+    }
+
+    private static long bytesOf(SegmentCommitInfo segment) {
+        try {
+            return segment.sizeInBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Whether a merge's segment may take the place of its originals. If not, Lucene will throw it away. */
+    boolean approve(SegmentReader written) throws IOException {
+        Converting merge = converting;
+        return merge == null || !written.getSegmentName().equals(merge.into) || merge.approve(written);
+    }
+
+    /** Whether a segment has been converted since the last call. */
+    boolean takeConverted() {
+        return converted.getAndSet(false);
+    }
+
+    private final class Converting extends OneMerge {
+        private final FixedBitSet needed;
+        private volatile String into;
+        private Conversion conversion;
+
+        Converting(SegmentCommitInfo segment, FixedBitSet needed) {
+            super(List.of(segment));
+            this.needed = needed;
+        }
+
+        @Override
+        public void setMergeInfo(SegmentCommitInfo written) {
+            super.setMergeInfo(written);
+            into = written.info.name;
+        }
+
+        @Override
+        public CodecReader wrapForMerge(CodecReader reader) throws IOException {
+            conversion = new Conversion(reader, needed);
+            return conversion;
+        }
+
+        boolean approve(SegmentReader written) throws IOException {
+            if (!conversion.isFaithful(written, this::giveWay)) {
+                SegmentInfo original = segments.getFirst().info;
+                LOG.error(
+                        "Segment {} in {} keeps its older format, since its copy differs", original.name, original.dir);
+                inconvertible.add(original.name);
+                setAborted();
+            }
+            return !isAborted();
+        }
+
+        private void giveWay() throws IOException {
+            Deferrable.giveWay(this::isAborted);
+            checkAborted();
+        }
+
+        @Override
+        public void mergeFinished(boolean success, boolean segmentDropped) {
+            converted.compareAndSet(false, success);
+            converting = null;
+        }
     }
 
     @Override
@@ -95,37 +208,6 @@ final class Merges extends FilterMergePolicy {
         @Override
         public Directory wrapForMerge(OneMerge merge, Directory files) {
             return new MergeOutputs(merge, files);
-        }
-    }
-
-    private static final class Needed extends FilterCodecReader {
-        private final FixedBitSet needed;
-        private final int count;
-
-        Needed(CodecReader segment, FixedBitSet needed) {
-            super(segment);
-            this.needed = needed;
-            this.count = needed.cardinality();
-        }
-
-        @Override
-        public Bits getLiveDocs() {
-            return needed;
-        }
-
-        @Override
-        public int numDocs() {
-            return count;
-        }
-
-        @Override
-        public CacheHelper getCoreCacheHelper() {
-            return null;
-        }
-
-        @Override
-        public CacheHelper getReaderCacheHelper() {
-            return null;
         }
     }
 }

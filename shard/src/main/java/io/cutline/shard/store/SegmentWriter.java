@@ -5,6 +5,9 @@ import io.cutline.core.expr.value.Words;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
+import io.cutline.shard.codec.CodeTables;
+import io.cutline.shard.codec.ColumnsReader;
+import io.cutline.shard.codec.SegmentCodec;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.WarmSet;
 import io.cutline.shard.part.Crowding;
@@ -23,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexCommit;
@@ -41,6 +45,7 @@ import org.slf4j.LoggerFactory;
 /** One shard's Lucene index. The caller lets one thread at a time add, reopen or commit. Merges run beside those. */
 final class SegmentWriter implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
+    private static final Codec CODEC = new SegmentCodec();
 
     private final ShardFiles files;
     private final ShardStore.Settings settings;
@@ -48,6 +53,7 @@ final class SegmentWriter implements Closeable {
     private final Turns flushes;
     private final Turns mergeTurns;
     private final FieldMemory fieldMemory;
+    private final CodeTables codeTables;
     private final WritePace pace;
     private final Limits limits;
     private final Merges merges;
@@ -67,9 +73,10 @@ final class SegmentWriter implements Closeable {
         flushes = workshop.flushes();
         mergeTurns = workshop.merges();
         fieldMemory = workshop.fields();
+        codeTables = workshop.codeTables();
         pace = workshop.pace();
         limits = workshop.limits();
-        merges = new Merges(settings.shard());
+        merges = new Merges(settings.shard(), files::freeDiskBytes);
         boolean exists = files.holdsShard();
         Map<String, String> data = exists ? files.verifyNewest().getUserData() : Map.of();
         CommitData found = exists ? CommitData.from(data) : CommitData.EMPTY;
@@ -101,6 +108,7 @@ final class SegmentWriter implements Closeable {
 
     private IndexWriterConfig config() {
         return new IndexWriterConfig(Words.ANALYZER)
+                .setCodec(CODEC)
                 .setIndexSort(SegmentLayout.ORDER)
                 // One thread adds the rows in order, so segments never overlap in sequence, wherever they end.
                 .setRAMBufferSizeMB((double) limits.bufferBytes() / (1 << 20))
@@ -110,7 +118,13 @@ final class SegmentWriter implements Closeable {
                 .setMergePolicy(merges)
                 .setMergeScheduler(scheduler)
                 .setMaxFullFlushMergeWaitMillis(0)
-                .setMergedSegmentWarmer(this::segmentOf);
+                .setMergedSegmentWarmer(this::prepareMerged);
+    }
+
+    private void prepareMerged(LeafReader written) throws IOException {
+        if (merges.approve((SegmentReader) written)) {
+            segmentOf(written);
+        }
     }
 
     CommitData openedAt() {
@@ -171,8 +185,12 @@ final class SegmentWriter implements Closeable {
             segment = new Segment(cache, settings.shard(), history, (SegmentReader) reader);
             segments.put(reader, segment);
             Runnable release = fieldMemory.charge(segment.fieldNames());
+            Runnable releaseTables = ((SegmentReader) reader).getDocValuesReader() instanceof ColumnsReader columns
+                    ? columns.chargeTo(codeTables)
+                    : () -> {};
             reader.getCoreCacheHelper().addClosedListener(_ -> {
                 release.run();
+                releaseTables.run();
                 segments.remove(reader).columns().release();
             });
             segment.columns().warm(settings.index());
@@ -184,19 +202,30 @@ final class SegmentWriter implements Closeable {
     boolean merge(List<Segment> served, long floorSeqNo, long expiredThroughMillis) throws IOException {
         Map<String, Merges.Served> known = new HashMap<>();
         long readBytes = 0;
+        long entries = 0;
         for (Segment segment : served) {
             known.put(
                     segment.name(),
-                    new Merges.Served(segment.needed(floorSeqNo, expiredThroughMillis), segment.readBufferBytes()));
-            readBytes += segment.readBufferBytes();
+                    new Merges.Served(
+                            segment.needed(floorSeqNo, expiredThroughMillis),
+                            segment.readBufferBytes(),
+                            segment.isOlder()));
+            // A conversion also holds a source's values, its shape, and what that spells.
+            readBytes += segment.readBufferBytes() * (segment.isOlder() ? 4L : 1L);
+            entries += segment.entries();
         }
         merges.keepOnly(known);
         long before = scheduler.finished();
         // Before Lucene has chosen a merge, since it could not close while that waited.
-        try (Turns.Turn _ = mergeTurns.take(Math.min(readBytes, MergePlan.MAX_BUFFER_BYTES))) {
+        try (Turns.Turn _ = mergeTurns.take(MergePlan.bytesToMerge(entries, readBytes))) {
             writer.maybeMerge();
         }
         return scheduler.finished() > before;
+    }
+
+    /** As {@link Merges#takeConverted}. */
+    boolean takeConverted() {
+        return merges.takeConverted();
     }
 
     boolean hasUncommittedChanges() {

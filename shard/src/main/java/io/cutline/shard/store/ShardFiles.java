@@ -7,8 +7,10 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.IndexFileNames;
@@ -18,6 +20,7 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.NRTCachingDirectory;
@@ -33,6 +36,9 @@ final class ShardFiles extends NRTCachingDirectory {
     private static final long SMALL_MERGE_BYTES = 1 << 20;
 
     private static final Set<String> LASTING_EXTENSIONS = Set.of("cfs", "cfe", "si");
+
+    /** Of the segments' files that were verified as the shard opened, until they are mapped. So each is read through only once. */
+    private final Map<String, BlockChecksums> verified = new ConcurrentHashMap<>();
 
     private volatile CorruptIndexException damage;
 
@@ -61,17 +67,38 @@ final class ShardFiles extends NRTCachingDirectory {
         if (context.hints().contains(ReadOnceHint.INSTANCE)) {
             return super.openInput(name, context);
         }
-        BlockChecksums checksums = new BlockChecksums(CheckedInput.blocksIn(fileLength(name)));
+        BlockChecksums known = verified.remove(name);
+        BlockChecksums checksums = known == null ? checksumsOf(name) : known;
         try {
-            // Through a mapping of its own, or every page of every file would count as this process's memory.
-            try (IndexInput once = super.openInput(name, IOContext.READONCE)) {
-                CheckedInput.takeChecksums(once, checksums);
-            }
             return CheckedInput.open(super.openInput(name, context), checksums, found -> damage = found);
         } catch (IOException | RuntimeException e) {
             checksums.close();
             throw e;
         }
+    }
+
+    private BlockChecksums checksumsOf(String name) throws IOException {
+        BlockChecksums checksums = new BlockChecksums(CheckedInput.blocksIn(fileLength(name)));
+        // Through a mapping of its own, or every page of every file would count as this process's memory.
+        try (IndexInput once = super.openInput(name, IOContext.READONCE)) {
+            CheckedInput.takeChecksums(once, checksums);
+            return checksums;
+        } catch (IOException | RuntimeException e) {
+            checksums.close();
+            throw e;
+        }
+    }
+
+    long freeDiskBytes() {
+        return unwrap(in) instanceof FSDirectory disk
+                ? disk.getDirectory().toFile().getUsableSpace()
+                : Long.MAX_VALUE;
+    }
+
+    @Override
+    public void close() throws IOException {
+        verified.values().forEach(BlockChecksums::close);
+        super.close();
     }
 
     /**
@@ -106,7 +133,13 @@ final class ShardFiles extends NRTCachingDirectory {
         }
         verify(List.of(name));
         SegmentInfos commit = blamingDamage(() -> readVerified(name));
-        verify(commit.files(true));
+        for (String file : commit.files(false)) {
+            if (IndexFileNames.matchesExtension(file, "cfs")) {
+                verified.put(file, blamingDamage(() -> checksumsOf(file)));
+            } else {
+                verify(List.of(file));
+            }
+        }
         return commit;
     }
 

@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.memory.Turns;
+import io.cutline.shard.codec.CodeTables;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.numbering.LocalNumberings;
 import io.cutline.shard.part.ChangeBacklog;
@@ -20,6 +21,7 @@ record SharedResources(
         LocalNumberings numberings,
         MemtableMemory memtables,
         FieldMemory fields,
+        CodeTables codeTables,
         WritePace pace,
         ChangeBacklog backlog,
         Turns rewrites,

@@ -71,6 +71,10 @@ final class Upkeep {
                     publish();
                 }
             }
+            // The next conversion may need the room that the original takes.
+            if (writer.takeConverted()) {
+                commit();
+            }
             return merged;
         } finally {
             acquired.get().release();

@@ -24,6 +24,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.BytesRef;
@@ -66,14 +69,27 @@ class LuceneCollisionsTest {
     }
 
     @Test
-    void idsKeywordsAndWordsThatCollideEachEndASegment() throws IOException {
-        flush(COLLIDING, word -> index(word, "key", "k"));
+    void idsNeverReachLucenesTables() throws IOException {
+        flush(COLLIDING, word -> index(word, "body", "same"));
+
+        try (Directory files = LuceneShardStore.map(folder);
+                DirectoryReader lucene = DirectoryReader.open(files)) {
+            assertThat(FieldInfos.getMergedFieldInfos(lucene))
+                    .filteredOn(field -> field.getIndexOptions() != IndexOptions.NONE
+                            || field.getDocValuesType() == DocValuesType.SORTED)
+                    .map(field -> field.name)
+                    .containsExactly("f.body");
+        }
+        assertThat(rowsWith(Column.ID.name(), COLLIDING.getLast())).isOne();
+    }
+
+    @Test
+    void keywordsAndWordsThatCollideEachEndASegment() throws IOException {
         flush(COLLIDING, word -> index(word + 1 + word.hashCode(), "key", word));
         flush(COLLIDING, word -> index(word + 2 + word.hashCode(), "body", word + " rest"));
 
         assertThat(parts()).allMatch(part -> part.rows() < MOST_IN_A_TABLE);
         assertThat(rowsWith("body", "rest")).isEqualTo(COLLIDING.size());
-        assertThat(rowsWith(Column.ID.name(), COLLIDING.getLast())).isOne();
     }
 
     @Test

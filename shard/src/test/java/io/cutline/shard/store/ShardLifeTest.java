@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.Expr;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.ScanSpec;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -255,9 +258,16 @@ class ShardLifeTest {
     @Test
     void aReadOfWhatHasRottedSinceTheOpeningFailsAndSoDoesTheShard() throws IOException {
         one.put(0, 2000);
+        // So little text is stored as it is. Its middle shares no block with another column.
+        byte[] noted = ("{\"note\":\"" + " ".repeat(600) + "LANDMARK" + " ".repeat(600) + "\"}")
+                .getBytes(StandardCharsets.UTF_8);
+        one.shard.apply(
+                new Shard.Stamp(one.shard.appliedLogIndex() + 1, 1, 0),
+                OneShard.MAPPING.with(List.of(new Mapping.Field("note", FieldType.TEXT))),
+                List.of(new Write.Index("d1234", noted, Optional.empty())));
         one.settle(1);
         Path file = folder.resolve("_0.cfs");
-        int at = new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1).indexOf("\"k1234\"");
+        int at = new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1).indexOf("LANDMARK");
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.write(ByteBuffer.wrap(new byte[] {'x'}), at + 1);
         }

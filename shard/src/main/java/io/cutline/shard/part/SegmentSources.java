@@ -1,0 +1,67 @@
+package io.cutline.shard.part;
+
+import io.cutline.shard.shape.ShapeSpeller;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/** Rebuilds a segment's sources from their shapes and columns. */
+final class SegmentSources implements Part.Sources {
+    private static final int FIRST_BUFFER_BYTES = 512;
+
+    private final BinaryDocValues shapes;
+    private final NumericDocValues lengths;
+    private final SegmentCells cells;
+    private final ShapeSpeller speller;
+    private final BytesRefBuilder narrow = new BytesRefBuilder();
+
+    private SegmentSources(LeafReader segment) throws IOException {
+        shapes = DocValues.getBinary(segment, SegmentLayout.SHAPE);
+        lengths = DocValues.getNumeric(segment, SegmentLayout.WIDE_LENGTH);
+        cells = new SegmentCells(segment);
+        speller = new ShapeSpeller(cells::open);
+        narrow.growNoCopy(FIRST_BUFFER_BYTES);
+    }
+
+    static Part.Sources of(LeafReader segment) throws IOException {
+        if (!OlderLayout.isOf(segment)) {
+            return new SegmentSources(segment);
+        }
+        BinaryDocValues whole = DocValues.getBinary(segment, OlderLayout.SOURCE);
+        return row -> {
+            whole.advanceExact(row);
+            return BytesRef.deepCopyOf(whole.binaryValue()).bytes;
+        };
+    }
+
+    /** The length of the widest source. It may be 0 if none is wide. */
+    static int widest(LeafReader segment) throws IOException {
+        long widest = OlderLayout.bufferBytes(segment, OlderLayout.SOURCE);
+        NumericDocValues lengths = DocValues.getNumeric(segment, SegmentLayout.WIDE_LENGTH);
+        while (lengths.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+            widest = Math.max(widest, lengths.longValue());
+        }
+        return (int) widest;
+    }
+
+    @Override
+    public byte[] of(int row) throws IOException {
+        shapes.advanceExact(row);
+        cells.moveTo(row);
+        if (lengths.advanceExact(row)) {
+            BytesRefBuilder exact = new BytesRefBuilder();
+            exact.get().bytes = new byte[(int) lengths.longValue()];
+            speller.spell(shapes.binaryValue(), exact);
+            return exact.bytes();
+        }
+        narrow.clear();
+        speller.spell(shapes.binaryValue(), narrow);
+        return Arrays.copyOf(narrow.bytes(), narrow.length());
+    }
+}
