@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
@@ -53,16 +54,18 @@ final class DynamicFilterChoice {
         this.travel = travel;
         this.matches = matches;
         this.distinct = distinct;
-        double worthSending = ALWAYS_WORTH_SENDING
-                + KEYS_PER_ROW * scan.estimate().map(Estimate::rows).orElse(Double.POSITIVE_INFINITY);
         for (KeyFilter key : scan.keys()) {
-            if (tables.apply(key.table()) instanceof JoinTable table) {
-                Vector values = table.distinct(key.key());
-                if (values.size() <= worthSending && !hasNull(values)) {
-                    offered.put(key, values);
-                }
-            }
+            worthSending(scan, key, tables).ifPresent(values -> offered.put(key, values));
         }
+    }
+
+    /** The distinct values of a table's key, unless the scan is better off without them. */
+    static Optional<Vector> worthSending(Pipeline.Scan scan, KeyFilter key, IntFunction<BuildSide> tables) {
+        double most = ALWAYS_WORTH_SENDING
+                + KEYS_PER_ROW * scan.estimate().map(Estimate::rows).orElse(Double.POSITIVE_INFINITY);
+        return tables.apply(key.table()) instanceof JoinTable table
+                ? Optional.of(table.distinct(key.key())).filter(values -> values.size() <= most && !hasNull(values))
+                : Optional.empty();
     }
 
     /**
@@ -71,7 +74,7 @@ final class DynamicFilterChoice {
      * @param joinedOnWorkers the tables that workers would join if they were sent
      * @param mostBytes of any one list
      */
-    SentKeys choose(Set<Integer> joinedOnWorkers, int cap, long mostBytes) {
+    SentKeys choose(Set<Integer> joinedOnWorkers, int cap, long mostBytes, boolean mayBatch) {
         for (KeyFilter key : shortestFirst()) {
             if (offered.size() > 1 && travel == Engine.DynamicFilterMode.AUTO && namesNearlyAll(key)) {
                 offered.remove(key);
@@ -88,7 +91,7 @@ final class DynamicFilterChoice {
             }
         }
         SentKeys sent = new SentKeys(new LinkedHashMap<>(), new LinkedHashMap<>(), unsent, new HashSet<>());
-        boolean batched = false;
+        boolean batched = !mayBatch;
         for (KeyFilter key : shortestFirst()) {
             Vector values = offered.get(key);
             boolean overCap = values.size() > cap;

@@ -11,12 +11,14 @@ import io.cutline.exec.operator.BuildSide;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
+import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Step;
 import io.cutline.plan.physical.Step.Aggregate.Phase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,21 +56,40 @@ public final class EarlyAggregate {
     /** Steps that give the same rows as these: the same steps, unless aggregating early is possible and likely to pay. */
     public static List<Step> rewrite(
             List<Step> steps, PhysicalPlan physicalPlan, Context context, Predicate<BuildSide> sendable) {
+        return rewrite(
+                steps,
+                context,
+                early -> early.groupsByKeyOf(physicalPlan.tables().get(early.probe.table()))
+                        || early.pays(context.tables().apply(early.probe.table()), sendable));
+    }
+
+    /**
+     * The same for the steps of a {@link NumberedJoin}. A table that is keyed by a few tags has far fewer rows than join it.
+     *
+     * @param hasFewTags says so of a table
+     */
+    static List<Step> byTag(List<Step> steps, Context context, Predicate<BuildSide> sendable, IntPredicate hasFewTags) {
+        return rewrite(
+                steps,
+                context,
+                early -> hasFewTags.test(early.probe.table())
+                        || early.pays(context.tables().apply(early.probe.table()), sendable));
+    }
+
+    private static List<Step> rewrite(List<Step> steps, Context context, Predicate<EarlyAggregate> pays) {
         for (int at = 0; at + 1 < steps.size(); at++) {
             int last = steps.get(at + 1) instanceof Step.Project && at + 2 < steps.size() ? at + 2 : at + 1;
             if (steps.get(at) instanceof Step.Probe probe && steps.get(last) instanceof Step.Aggregate aggregate) {
-                List<Expr> values =
-                        steps.get(at + 1) instanceof Step.Project project ? project.columns() : refs(aggregate.types());
+                List<Expr> values = steps.get(at + 1) instanceof Step.Project project
+                        ? project.columns()
+                        : Step.Project.identity(aggregate.types()).columns();
                 var early = new EarlyAggregate(
                         probe,
-                        physicalPlan.tables().get(probe.table()).types().size(),
+                        context.tables().apply(probe.table()).width(),
                         values,
                         aggregate,
                         BoundBuckets.of(probe, context));
-                if (early.isPossible()
-                        && (early.buckets.isPresent()
-                                || early.groupsByKeyOf(physicalPlan.tables().get(probe.table()))
-                                || early.pays(context.tables().apply(probe.table()), sendable))) {
+                if (early.isPossible() && (early.buckets.isPresent() || pays.test(early))) {
                     return Stream.of(steps.subList(0, at), early.steps(), steps.subList(last + 1, steps.size()))
                             .flatMap(List::stream)
                             .toList();
@@ -209,11 +230,5 @@ public final class EarlyAggregate {
 
     private static IntStream columnsOf(Expr value) {
         return Exprs.columns(value).stream();
-    }
-
-    private static List<Expr> refs(List<Type> types) {
-        return IntStream.range(0, types.size())
-                .<Expr>mapToObj(i -> new Ref(i, types.get(i)))
-                .toList();
     }
 }

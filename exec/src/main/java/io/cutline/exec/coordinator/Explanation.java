@@ -94,10 +94,20 @@ final class Explanation {
                 yield names;
             }
         };
-        StepText text = new StepText(physicalPlan, tableColumns::get, columns);
+        StepText text = new StepText(physicalPlan, table -> columnsOf(table, pipeline), columns);
         split.onWorkers().forEach(step -> lines.add(indent + "  On workers: " + text.take(step)));
         split.onCoordinator().forEach(step -> lines.add(indent + "  On the coordinator: " + text.take(step)));
         return text.columns();
+    }
+
+    /** A table that went as numbers may have had one more column. */
+    private List<String> columnsOf(int table, Pipeline reader) {
+        List<String> names = tableColumns.get(table);
+        boolean wider = reader.source() instanceof Pipeline.Scan scan
+                && reportOf(scan).stream()
+                        .flatMap(report -> report.joined.stream())
+                        .anyMatch(joined -> joined.table() == table && joined.width() > names.size());
+        return wider ? Lists.concat(names, List.of("number")) : names;
     }
 
     private static List<String> unnamed(int columns) {
@@ -185,6 +195,11 @@ final class Explanation {
     }
 
     private static String travel(ScanReport sent, KeyFilter key, int cap) {
+        for (ScanReport.Joined joined : sent.joined) {
+            if (joined.table() == key.table()) {
+                return format("keys=%,d as numbers in %,d bytes, by a join index", joined.keys(), joined.bytes());
+            }
+        }
         ScanReport.FilterSize filter = sent.filters.get(key);
         if (filter != null) {
             return format("keys=%,d in a filter of %,d bytes, rechecked at the join", filter.keys(), filter.bytes());
@@ -227,7 +242,7 @@ final class Explanation {
     @SuppressWarnings("ReferenceEquality")
     private Optional<ScanReport> reportOf(Pipeline.Scan scan) {
         return reports.orElse(List.of()).stream()
-                .filter(report -> report.scan == scan)
+                .filter(report -> report.scan == scan && !report.declined)
                 .findFirst();
     }
 

@@ -259,7 +259,7 @@ final class JoinTasks {
                 Memory decoded = context.memory().part()) {
             held.add(reply.bytes());
             for (int i = 0; i < pages.size() && sink.wanted(); i++) {
-                Scans.feed(pages.get(i), batch -> context.emit(batch, sink), decoded);
+                Scans.feed(pages.get(i), _ -> {}, batch -> context.emit(batch, sink), decoded);
             }
         }
     }

@@ -13,6 +13,7 @@ import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.logical.Plan;
+import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
@@ -100,6 +101,10 @@ final class PipelineRunner {
         if (!endsAtEmptyJoin(steps.subList(firstGate, steps.size()), out)) {
             runInBestWay(pipeline, reader, out);
         }
+        freeTablesOf(steps);
+    }
+
+    private void freeTablesOf(List<Step> steps) {
         for (Step step : steps) {
             if (step instanceof Step.Probe probe && filled.containsKey(probe.table())) {
                 filled.remove(probe.table()).close();
@@ -115,6 +120,9 @@ final class PipelineRunner {
 
     private void runInBestWay(Pipeline pipeline, Scans.Reader reader, Sink out) {
         Optional<TopGroups> top = TopGroups.of(physicalPlan, pipeline, scans.isForced());
+        if (answersByNumbers(pipeline, top, out)) {
+            return;
+        }
         if (top.isEmpty()) {
             tasks.divide(physicalPlan, pipeline)
                     .ifPresentOrElse(
@@ -122,6 +130,33 @@ final class PipelineRunner {
         } else if (!top.get().answer(scans, context, out)) {
             runWhole(pipeline, reader, out);
         }
+    }
+
+    /** Gives the sink all the pipeline's rows from a join index, finishes it and says so. Or else it gives it nothing. */
+    private boolean answersByNumbers(Pipeline pipeline, Optional<TopGroups> top, Sink out) {
+        Optional<NumberedJoin> join = numbered(pipeline);
+        if (join.isEmpty()) {
+            return false;
+        }
+        Optional<Boolean> proved = top.flatMap(groups -> numbered(groups.untilSorted())
+                        .map(sorted -> groups.answer(runOf(sorted, groups.untilSorted()), scans, context, out)))
+                .orElse(Optional.of(false));
+        if (proved.isEmpty() || !(proved.get() || runOf(join.get(), pipeline).answer(context, out))) {
+            return false;
+        }
+        join.get()
+                .sides()
+                .forEach(side -> freeTablesOf(
+                        physicalPlan.tables().get(side.table()).pipeline().steps()));
+        return true;
+    }
+
+    private Optional<NumberedJoin> numbered(Pipeline pipeline) {
+        return scans.mayNumber() ? NumberedJoin.of(physicalPlan, pipeline, scans) : Optional.empty();
+    }
+
+    private NumberedJoinRun runOf(NumberedJoin join, Pipeline pipeline) {
+        return new NumberedJoinRun(join, pipeline, physicalPlan, scans, observer);
     }
 
     /** Runs a pipeline with these rows as one of its tables. */
@@ -157,6 +192,11 @@ final class PipelineRunner {
         if (deep.isPresent()) {
             deep.get().run(scans, context, reader, out);
         } else if (pipeline.source() instanceof Pipeline.Scan scan) {
+            if (scans.located(pipeline, context)
+                    .filter(located -> located.answer(context, out))
+                    .isPresent()) {
+                return;
+            }
             scans.run(
                     scan,
                     List.of(),

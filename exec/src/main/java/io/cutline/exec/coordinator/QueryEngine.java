@@ -95,16 +95,16 @@ public final class QueryEngine implements Engine, AutoCloseable {
                         () -> admission.shareAmong(host.catalog().state().nodes().values().stream()
                                 .filter(node -> node.up() && node.traits().coordinates())
                                 .count()));
+        var exchanges = new ExchangeManager(
+                host.health(), host.scheduler(), host.catalog(), settings.branching(), translator, admission::heard);
+        Questions questions = new Questions(host.transport(), exchanges, memory);
+        Locator locator = new Locator(host.transport(), host.store().joinIndices(), questions);
+        locator.serve(cpu.executor(Priority.NORMAL));
         coordinator = new Coordinator(
                 host,
                 settings,
-                new ExchangeManager(
-                        host.health(),
-                        host.scheduler(),
-                        host.catalog(),
-                        settings.branching(),
-                        translator,
-                        admission::heard),
+                exchanges,
+                locator,
                 worker,
                 translator,
                 new SampleCache(pool.child(MemoryUse.PLANS)),
@@ -120,6 +120,9 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Relay relay = new Relay(
                 coordinator.exchanges(), worker::start, cpu.executor(Priority.NORMAL), accounts, settings.pageBytes());
         relay.serve();
+        Spellers spellers = new Spellers(host.transport(), host.catalog(), questions);
+        spellers.serve(host.shards(), host.store().numberings(), cpu);
+        host.store().joinIndices().learnFrom(spellers);
         host.transport()
                 .serve(
                         JoinTask.RUN,

@@ -6,6 +6,7 @@ import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.StageSplit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,18 +16,26 @@ import java.util.function.Supplier;
 final class ScanReport {
     record FilterSize(int keys, long bytes) {}
 
+    /** A table that went as numbers, and how many columns it then had. */
+    record Joined(int table, int width, long keys, long bytes) {}
+
     final Pipeline.Scan scan;
     final StageSplit split;
     final Map<KeyFilter, Integer> lists;
     final Map<KeyFilter, FilterSize> filters = new HashMap<>();
     final Set<KeyFilter> numbered;
+    final List<Joined> joined;
     final long keysSent;
+    /** Whether a node declined it, so that another scan took its place. */
+    volatile boolean declined;
+
     private volatile Supplier<Traffic> traffic = () -> Traffic.NONE;
     private final AtomicLong rows = new AtomicLong();
     private final long startNanos = System.nanoTime();
     private volatile long endNanos = startNanos;
 
-    ScanReport(Pipeline.Scan scan, StageSplit split, SentKeys keys) {
+    ScanReport(Pipeline.Scan scan, StageSplit split, SentKeys keys, List<Joined> joined) {
+        this.joined = joined;
         this.scan = scan;
         this.split = split;
         lists = keys.lists();
@@ -34,7 +43,7 @@ final class ScanReport {
         keys.filters()
                 .forEach((key, filter) -> filters.put(
                         key, new FilterSize(filter.keys(), filter.bits().sizeInBytes())));
-        keysSent = keys.total();
+        keysSent = keys.total() + joined.stream().mapToLong(Joined::keys).sum();
     }
 
     /** A scan has a new exchange each time that it goes on after a pause. */
@@ -52,6 +61,11 @@ final class ScanReport {
         Traffic total = traffic();
         traffic = () -> total;
         endNanos = System.nanoTime();
+    }
+
+    void decline() {
+        declined = true;
+        ended();
     }
 
     long rows() {

@@ -15,6 +15,7 @@ import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.keys.KeyField;
 import io.cutline.exec.keys.KeyNumbering;
+import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.BuildSide;
 import io.cutline.exec.operator.ConciseTable;
 import io.cutline.exec.operator.Context;
@@ -31,6 +32,7 @@ import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Sample;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.Traffic;
+import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.PlanSize;
@@ -39,14 +41,16 @@ import io.cutline.plan.physical.ColumnStatistics;
 import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.LateKey;
+import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
-import io.cutline.plan.physical.PhysicalPlanner;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.Replanner;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.StageSplit;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
+import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.join.Origin;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +68,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One query's dealings with the shards: the counts that it plans by, and its scans. */
-final class Scans implements PhysicalPlanner.Counts {
+final class Scans implements NumberedJoin.Facts {
     /** Documents are spread by a hash of their id, so any few shards are a fair sample of an index. */
     private static final int SAMPLED_SHARDS = 2;
 
@@ -95,8 +99,20 @@ final class Scans implements PhysicalPlanner.Counts {
      *
      * @param bound as in {@link Fragment}
      */
-    record Reader(Optional<NumberedRows.Wanted> numbering, double expectedRows, Optional<Expr.Literal> bound) {
+    record Reader(
+            Optional<NumberedRows.Wanted> numbering,
+            double expectedRows,
+            Optional<Expr.Literal> bound,
+            Optional<NumberedScan> numbered) {
         static final Reader PLAIN = new Reader(Optional.empty(), 0, Optional.empty());
+
+        Reader(Optional<NumberedRows.Wanted> numbering, double expectedRows, Optional<Expr.Literal> bound) {
+            this(numbering, expectedRows, bound, Optional.empty());
+        }
+
+        Reader(NumberedScan numbered) {
+            this(Optional.empty(), 0, Optional.empty(), Optional.of(numbered));
+        }
     }
 
     private final Coordinator coordinator;
@@ -231,11 +247,13 @@ final class Scans implements PhysicalPlanner.Counts {
         SentKeys keys = choice.choose(
                 split(steps, sendable, hasHotKey).joinedOnWorkers(),
                 index.settings().maxTermsCount(),
-                mostBytes);
+                mostBytes,
+                reader.numbered().isEmpty());
         addSpilledKeys(scan, context, keys);
         StageSplit split = split(steps, sendable.and(table -> !keys.unsent().contains(table)), hasHotKey);
-        Optional<KeyFilter> late =
-                lateKey(scan.spec(), keys, tables, index.settings().maxTermsCount());
+        Optional<KeyFilter> late = lateKey(
+                        scan.spec(), keys, tables, index.settings().maxTermsCount())
+                .filter(_ -> reader.numbered().isEmpty());
         List<KeyFilter> lists = List.copyOf(keys.lists().keySet());
         StageSplit running = late.map(key -> LateKey.rewrite(
                         split,
@@ -249,6 +267,7 @@ final class Scans implements PhysicalPlanner.Counts {
                 && reader.expectedRows() > MANY_ROWS
                 && (numbering.isPresent() || running.onWorkers().stream().allMatch(Step.Project.class::isInstance));
         Sink sink = context.open(running.onCoordinator(), out);
+        Branch taken = new Branch(sink);
         try (Memory held = memory.part()) {
             Fragment fragment = fragment(
                     index,
@@ -259,22 +278,28 @@ final class Scans implements PhysicalPlanner.Counts {
                     lists,
                     running.onWorkers(),
                     late,
-                    reader.bound(),
+                    reader,
                     tables);
-            ScanReport report = new ScanReport(scan, split, keys);
+            ScanReport report = reader.numbered()
+                    .map(numbered -> numbered.report(split, keys))
+                    .orElseGet(() -> new ScanReport(scan, split, keys, List.of()));
             reports.add(report);
             Function<List<ShardCursor>, ExchangeManager.Job> jobs = jobs(index, fragment, numbering, ordered, held);
             for (List<ShardCursor> rest = cursors(index, scan); !rest.isEmpty(); ) {
                 Pages pages = new Pages(coordinator, control, jobs.apply(rest), held);
                 report.follow(pages.exchange()::traffic);
-                rest = feedAll(pages, !resumable, rows -> {
-                    report.received(rows);
-                    if (resumable && draining) {
-                        pages.exchange().drain();
-                    }
-                    // A table would only put the pieces of a large page together again.
-                    return sink instanceof HashBuilder ? sink.accept(rows) : context.emit(rows, sink);
-                });
+                rest = feedAll(
+                        pages,
+                        !resumable,
+                        page -> reader.numbered().ifPresent(numbered -> numbered.take(page)),
+                        rows -> {
+                            report.received(rows);
+                            if (resumable && draining) {
+                                pages.exchange().drain();
+                            }
+                            // A table would only put the pieces of a large page together again.
+                            return sink instanceof HashBuilder ? taken.accept(rows) : context.emit(rows, taken);
+                        });
                 unread = pages.exchange().unread();
                 if (!rest.isEmpty()) {
                     output.orElseThrow().awaitReader();
@@ -282,6 +307,7 @@ final class Scans implements PhysicalPlanner.Counts {
             }
             report.ended();
         }
+        reader.numbered().ifPresent(numbered -> numbered.readDeclined(running.onWorkers(), taken));
         sink.finish();
     }
 
@@ -305,6 +331,9 @@ final class Scans implements PhysicalPlanner.Counts {
         } finally {
             CpuScheduler.await(ended.exceptionally(_ -> null));
             onTwoThreads = false;
+        }
+        if (ended.isCompletedExceptionally() && ended.exceptionNow() instanceof NumberedScans.Declined declined) {
+            throw declined;
         }
         control.await(ended);
     }
@@ -402,7 +431,7 @@ final class Scans implements PhysicalPlanner.Counts {
             List<KeyFilter> keys,
             List<Step> steps,
             Optional<KeyFilter> late,
-            Optional<Expr.Literal> bound,
+            Reader reader,
             IntFunction<InMemoryTable> tables) {
         Map<Integer, ConciseTable> concise = new TreeMap<>();
         Map<Integer, JoinTable> sent = new TreeMap<>();
@@ -423,8 +452,9 @@ final class Scans implements PhysicalPlanner.Counts {
                 sent,
                 List.copyOf(steps),
                 late,
-                bound,
-                concise);
+                reader.bound(),
+                concise,
+                reader.numbered().map(NumberedScan::asked));
     }
 
     /** Encodes the fragment once, for any number of jobs. Keys that can travel as numbers go beside it. */
@@ -461,10 +491,12 @@ final class Scans implements PhysicalPlanner.Counts {
      * Gives nothing once the scan is over. If it stops for an idle reader, it drops the pages that have arrived, and gives the
      * cursors from which to read them again at the same cut.
      */
-    private List<ShardCursor> feedAll(Pages pages, boolean mayPause, Sink sink) {
+    private List<ShardCursor> feedAll(Pages pages, boolean mayPause, Consumer<ScanReply.Rows> besideRows, Sink sink) {
         try (pages;
                 Memory decoded = memory.part()) {
-            while (pages.next().filter(page -> feed(page, sink, decoded)).isPresent()) {
+            while (pages.next()
+                    .filter(page -> feed(page, besideRows, sink, decoded))
+                    .isPresent()) {
                 if (mayPause
                         && !onTwoThreads
                         && output.isPresent()
@@ -476,9 +508,11 @@ final class Scans implements PhysicalPlanner.Counts {
         }
     }
 
-    static boolean feed(Packed packed, Sink sink, Memory decoded) {
+    static boolean feed(Packed packed, Consumer<ScanReply.Rows> besideRows, Sink sink, Memory decoded) {
         decoded.set(2L * packed.encodedSize());
-        List<Batch> page = packed.unpack(ScanReply.Rows.class).batches();
+        ScanReply.Rows whole = packed.unpack(ScanReply.Rows.class);
+        besideRows.accept(whole);
+        List<Batch> page = whole.batches();
         decoded.set(page.stream().mapToLong(Batch::sizeInBytes).sum());
         for (Batch rows : page) {
             if (!sink.accept(rows)) {
@@ -522,7 +556,7 @@ final class Scans implements PhysicalPlanner.Counts {
             var fragment = new Fragment(goal, new Fragment.Target(index), spec, steps);
             try (Memory held = memory.part()) {
                 var job = jobs(index, fragment, Optional.empty(), false, held).apply(cursors);
-                feedAll(new Pages(coordinator, control, job, held), false, rows);
+                feedAll(new Pages(coordinator, control, job, held), false, _ -> {}, rows);
             }
         }
     }
@@ -544,7 +578,43 @@ final class Scans implements PhysicalPlanner.Counts {
         return shards.mapToObj(shard -> ShardCursor.start(shard, seqNos[shard])).toList();
     }
 
-    int maxTerms(Pipeline.Scan scan) {
+    /** Empty if the scan's keys are better sent as they are. */
+    Optional<LocatedScan> located(Pipeline pipeline, Context context) {
+        return mayNumber()
+                ? LocatedScan.of(pipeline, context, query, this, coordinator.locator(), control)
+                : Optional.empty();
+    }
+
+    Origin originOf(Pipeline.Scan scan, Column key) {
+        return new Origin(indexOf(scan).uuid(), indexOf(scan).settings().shards(), key);
+    }
+
+    private IndexInfo indexOf(Pipeline.Scan scan) {
+        return query.indices().get(scan.index());
+    }
+
+    /** One of each set of nodes that hold the same shards. */
+    @Override
+    public int workers(String name) {
+        List<GroupInfo> groups = query.indices().get(name).groups();
+        long nodes = groups.stream()
+                .flatMap(group -> group.readers().stream())
+                .distinct()
+                .count();
+        return Math.clamp(nodes / Math.max(1, groups.getFirst().readers().size()), 1, groups.size());
+    }
+
+    /** A session that says how keys are to travel means the keys themselves. */
+    @Override
+    public boolean mayNumber() {
+        return !lowMemory
+                && coordinator.settings().numbering() != KeyNumbering.OFF
+                && !coordinator.host().store().joinIndices().equals(JoinIndices.NONE)
+                && query.dynamicFilterMode() == Engine.DynamicFilterMode.AUTO;
+    }
+
+    @Override
+    public int maxTerms(Pipeline.Scan scan) {
         return query.indices().get(scan.index()).settings().maxTermsCount();
     }
 
@@ -577,7 +647,7 @@ final class Scans implements PhysicalPlanner.Counts {
         for (ScanReport report : reports) {
             Traffic traffic = report.traffic();
             docsVisited.merge(report.scan.index(), traffic.docsVisited(), Long::sum);
-            keys += report.keysSent;
+            keys += report.declined ? 0 : report.keysSent;
             bytes += traffic.bytesSent() + traffic.bytesReceived();
             retries += traffic.retries();
             hedges += traffic.hedges();

@@ -2,28 +2,32 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.DoubleVector;
+import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.memory.Memory;
-import io.cutline.exec.operator.BuildSide;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.BuildKey;
+import io.cutline.plan.physical.LateKey;
+import io.cutline.plan.physical.NumberedSide;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.Step;
 import io.cutline.plan.physical.Step.Aggregate.Phase;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -174,7 +178,10 @@ final class TopGroups {
         }
         Context context = outer.part();
         try (Memory held = context.memory()) {
-            Candidates candidates = candidates(scans, context, scans.maxTerms(scan));
+            RowCollector bounds = new RowCollector(held);
+            run(scans, bounding(scans, scans.maxTerms(scan)), context, bounds);
+            Candidates candidates =
+                    candidates(bounds.drain(boundsOf(inputs.getFirst().type())), scans);
             IntSummaryStatistics repeats = table.rowsOfRepeatedKeys().summaryStatistics();
             boolean withRepeated = repeats.getCount() <= table.keyCount() / KEYS_PER_REPEATED;
             double bound = candidates.others * (withRepeated ? 1 : repeats.getMax()) * MARGIN;
@@ -186,41 +193,83 @@ final class TopGroups {
                     context.part());
             RowCollector best = new RowCollector(held);
             if (Double.isFinite(bound) && few.mayMatch()) {
-                IntFunction<BuildSide> tables =
-                        number -> number == probe.table() ? few : outer.tables().apply(number);
-                run(
-                        scans,
-                        pipeline.steps().subList(0, sortAt + 1),
-                        new Context(held, context.checkpoint(), tables, context.spill()),
-                        best);
+                run(scans, untilSorted().steps(), context.withTables(Map.of(probe.table(), few)), best);
             }
-            Batch rows = best.drain(sort.types());
-            boolean proved = rows.rows() == sort.keep()
-                    && isAbove(rows.column(sort.keys().getFirst().column()).get(rows.rows() - 1), bound);
-            scans.note(String.format(
-                    Locale.ROOT,
-                    "Top groups: %,d of %,d keys were joined, and %s",
-                    few.keyCount(),
-                    table.keyCount(),
-                    proved ? "the bounds ruled out the rest" : "then all, since the bounds did not rule out the rest"));
-            if (proved) {
-                Sink rest = outer.open(
-                        pipeline.steps().subList(sortAt + 1, pipeline.steps().size()), out);
-                outer.emit(rows, rest);
-                rest.finish();
-            }
-            return proved;
+            return finishIfProved(best.drain(sort.types()), bound, few.keyCount(), table.keyCount(), scans, outer, out);
         }
+    }
+
+    /** The same from a join index, or empty if a node declines. Only the candidates' values are fetched. */
+    Optional<Boolean> answer(NumberedJoinRun sorted, Scans scans, Context outer, Sink out) {
+        List<NumberedSide> sides = List.of(sorted.driver().placesOnly());
+        int key = scan.spec().output().indexOf(sorted.driver().column());
+        // Each key is bounded in one piece, so all places count as one range.
+        var bounding = LateKey.carry(bounding(scans, Integer.MAX_VALUE), key, true, _ -> 0);
+        boolean repeatsMembers =
+                sorted.driver().steps().stream().anyMatch(step -> step instanceof Step.Probe other && other.pairs());
+        if (bounding.isEmpty() || repeatsMembers) {
+            return Optional.of(false);
+        }
+        return sorted.attempt(outer, context -> {
+            Members all = sorted.select(sides.getFirst(), context);
+            RowCollector bounds = new RowCollector(context.memory());
+            sorted.scan(sides, List.of(all), bounding.get().steps(), context, bounds);
+            // Each place of a key has the bound of the whole key. So a key that is joined only in part proves nothing.
+            Candidates candidates = candidates(bounds.drain(boundsOf(Type.INTEGER)), scans);
+            int[] places = Arrays.stream(((LongVector) candidates.keys.column(0)).values())
+                    .mapToInt(Math::toIntExact)
+                    .sorted()
+                    .toArray();
+            double bound = candidates.others * MARGIN;
+            RowCollector best = new RowCollector(context.memory());
+            if (Double.isFinite(bound) && places.length > 0) {
+                sorted.run(List.of(sorted.fetch(all.numbersAt(places), context)), context, best);
+            }
+            return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, outer, out);
+        });
+    }
+
+    /** The pipeline up to its sort. */
+    Pipeline untilSorted() {
+        return new Pipeline(scan, pipeline.steps().subList(0, sortAt + 1));
+    }
+
+    private boolean finishIfProved(
+            Batch rows, double bound, int joined, int keys, Scans scans, Context outer, Sink out) {
+        boolean proved = rows.rows() == sort.keep()
+                && isAbove(rows.column(sort.keys().getFirst().column()).get(rows.rows() - 1), bound);
+        scans.note(String.format(
+                Locale.ROOT,
+                "Top groups: %,d of %,d keys were joined, and %s",
+                joined,
+                keys,
+                proved ? "the bounds ruled out the rest" : "then all, since the bounds did not rule out the rest"));
+        if (proved) {
+            Sink rest = outer.open(
+                    pipeline.steps().subList(sortAt + 1, pipeline.steps().size()), out);
+            outer.emit(rows, rest);
+            rest.finish();
+        }
+        return proved;
     }
 
     private boolean isAbove(Object sum, double bound) {
         return sum == null ? sort.keys().getFirst().nullsFirst() : ((Number) sum).doubleValue() > bound;
     }
 
-    private Candidates candidates(Scans scans, Context context, int cap) {
+    private static List<Type> boundsOf(Type key) {
+        return List.of(key, Type.INTEGER, Type.DOUBLE);
+    }
+
+    private int keptByWorkers(Scans scans) {
+        return scans.isForced() ? (int) sort.keep() + 2 : SPARE_GROUPS + GROUPS_PER_KEPT * (int) sort.keep();
+    }
+
+    /** Steps that give the keys' bounds, as {@link Step.LargestGroups} describes them. */
+    private List<Step> bounding(Scans scans, int cap) {
         List<Type> types = inputs.stream().map(Expr::type).toList();
-        List<Type> bounds = List.of(types.getFirst(), Type.INTEGER, Type.DOUBLE);
-        int keep = scans.isForced() ? (int) sort.keep() + 2 : SPARE_GROUPS + GROUPS_PER_KEPT * (int) sort.keep();
+        List<Type> bounds = boundsOf(types.getFirst());
+        int keep = keptByWorkers(scans);
         List<Step> steps = new ArrayList<>(pipeline.steps().subList(0, probeAt));
         steps.add(new Step.Project(inputs));
         steps.add(new Step.LargestGroups(
@@ -234,9 +283,10 @@ final class TopGroups {
                 bounds,
                 List.of(0, 1),
                 List.of(new AggregateCall(AggregateCall.Kind.SUM, Type.DOUBLE, List.of(2), false, -1))));
-        RowCollector collected = new RowCollector(context.memory());
-        run(scans, steps, context, collected);
-        Batch rows = collected.drain(bounds);
+        return steps;
+    }
+
+    private Candidates candidates(Batch rows, Scans scans) {
         double[] sums = ((DoubleVector) rows.column(2)).values();
         double thresholds = IntStream.range(0, rows.rows())
                 .filter(rows.column(0)::isNull)
@@ -249,7 +299,7 @@ final class TopGroups {
                 .sorted(Comparator.comparingDouble(row -> -sums[row]))
                 .mapToInt(row -> row)
                 .toArray();
-        int count = Math.min(reported.length, GROUPS_PER_KEPT * keep);
+        int count = Math.min(reported.length, GROUPS_PER_KEPT * keptByWorkers(scans));
         return new Candidates(
                 new Batch(count, List.of(rows.column(0).gather(reported, count))),
                 thresholds + (count < reported.length ? sums[reported[count]] : 0));

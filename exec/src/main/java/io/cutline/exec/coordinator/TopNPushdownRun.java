@@ -11,6 +11,7 @@ import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.HashBuilder;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.exec.operator.Sink;
+import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.Step;
@@ -31,6 +32,7 @@ final class TopNPushdownRun {
     private static final int SAMPLED_ROWS = 64;
 
     private final TopNPushdown candidates;
+    private final PhysicalPlan physicalPlan;
     private final PhysicalPlan.Table table;
     private final PipelineRunner pipelines;
     private final Scans scans;
@@ -45,6 +47,7 @@ final class TopNPushdownRun {
             Context context) {
         this.candidates = candidates;
         this.table = physicalPlan.tables().get(candidates.table());
+        this.physicalPlan = physicalPlan;
         this.pipelines = pipelines;
         this.scans = scans;
         this.context = context;
@@ -54,10 +57,13 @@ final class TopNPushdownRun {
     boolean answer(Sink out) {
         try (Memory held = context.memory().part()) {
             for (TopNPushdown.Try attempt : candidates.tries()) {
-                if (attempt.bloomFiltered() && bloomPredicates.isEmpty() && !sketch(held)) {
+                Optional<Boolean> answered = attempt.bloomFiltered() && bloomPredicates.isEmpty()
+                        ? answerByNumbers(attempt, out)
+                        : Optional.empty();
+                if (answered.isEmpty() && attempt.bloomFiltered() && bloomPredicates.isEmpty() && !sketch(held)) {
                     return false;
                 }
-                if (answer(attempt, out)) {
+                if (answered.orElseGet(() -> answer(attempt, out))) {
                     return true;
                 }
             }
@@ -86,22 +92,45 @@ final class TopNPushdownRun {
         return true;
     }
 
-    /** Rows that had to go to disk have lost their order, and count as a failed try. */
+    /** A try whose candidates a join index finds, in place of the sketches. Empty if none can. */
+    private Optional<Boolean> answerByNumbers(TopNPushdown.Try attempt, Sink out) {
+        var sorted = new Pipeline(table.pipeline().source(), stepsOf(attempt));
+        try (HashBuilder best = new HashBuilder(table.types(), List.of(), context)) {
+            return Optional.of((Pipeline.Scan) sorted.source())
+                    .filter(_ -> scans.mayNumber())
+                    .flatMap(scan -> NumberedJoin.sifting(scan, candidates.sketches(), sorted.steps(), scans))
+                    .filter(join -> new NumberedJoinRun(join, sorted, physicalPlan, scans, PipelineRunner.Observer.NONE)
+                            .answer(context, best))
+                    .map(_ -> join(attempt, best, Optional.empty(), out));
+        }
+    }
+
+    private List<Step> stepsOf(TopNPushdown.Try attempt) {
+        Step.Sort sort = lastSort(table.pipeline());
+        return List.of(new Step.Sort(sort.types(), sort.keys(), attempt.rows()));
+    }
+
     private boolean answer(TopNPushdown.Try attempt, Sink out) {
         Step.Sort sort = lastSort(table.pipeline());
-        Step.Sort joinedSort = lastSort(candidates.joined());
-        try (HashBuilder best = new HashBuilder(sort.types(), List.of(), context);
-                HashBuilder joined = new HashBuilder(joinedSort.types(), List.of(), context)) {
-            List<Step> steps = List.of(new Step.Sort(sort.types(), sort.keys(), attempt.rows()));
+        try (HashBuilder best = new HashBuilder(sort.types(), List.of(), context)) {
             Optional<Vector> bound = attempt.bloomFiltered() ? Optional.empty() : guessBound(sort, attempt.rows());
             scans.run(
                     (Pipeline.Scan) table.pipeline().source(),
                     attempt.bloomFiltered() ? bloomPredicates : List.of(),
-                    steps,
+                    stepsOf(attempt),
                     context,
                     new Scans.Reader(
                             Optional.empty(), 0, bound.map(value -> new Expr.Literal(value.type(), value.get(0)))),
                     best);
+            return join(attempt, best, bound, out);
+        }
+    }
+
+    /** Rows that had to go to disk have lost their order, and count as a failed try. */
+    private boolean join(TopNPushdown.Try attempt, HashBuilder best, Optional<Vector> bound, Sink out) {
+        Step.Sort sort = lastSort(table.pipeline());
+        Step.Sort joinedSort = lastSort(candidates.joined());
+        try (HashBuilder joined = new HashBuilder(joinedSort.types(), List.of(), context)) {
             if (!(best.table() instanceof JoinTable listed)) {
                 return false;
             }

@@ -14,9 +14,12 @@ import io.cutline.exec.operator.Sink;
 import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.Step;
+import io.cutline.shard.numbering.Selection;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +39,8 @@ final class RelayedPage {
     private final long startNanos;
     private final Deque<Packed> pages = new ArrayDeque<>();
     private final CompletableFuture<ScanReply> reply = new CompletableFuture<>();
+    private final List<Selection> selections = new ArrayList<>();
+    private final List<ShardCursor> declined = new ArrayList<>();
     private long bytes;
 
     RelayedPage(Exchange<Packed> exchange, ScanStage stage, Scheduler clock, Memory memory, long pageBytes) {
@@ -59,7 +64,8 @@ final class RelayedPage {
     private ScanReply.Relayed answer(List<Batch> batches, Optional<NumberedRows.Wanted> numbering, long tookNanos) {
         var numbered = numbering.flatMap(wanted -> NumberedRows.of(batches, wanted, false, memory));
         Packed rows = numbered.map(some -> Packed.of(Codec.of(NumberedRows.class), some))
-                .orElseGet(() -> Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(batches)));
+                .orElseGet(() ->
+                        Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(batches, selections, declined)));
         var work = new ScanReply.Work(exchange.traffic().docsVisited(), tookNanos, tookNanos, stage.queueDelay());
         var page =
                 new ScanReply.Page(rows, numbered.isPresent(), exchange.unread(), List.of(), stage.isOrdered(), work);
@@ -96,7 +102,10 @@ final class RelayedPage {
         while (wanted && !pages.isEmpty()) {
             checkpoint();
             Packed page = pages.remove();
-            for (Batch batch : page.unpack(ScanReply.Rows.class).batches()) {
+            ScanReply.Rows whole = page.unpack(ScanReply.Rows.class);
+            selections.addAll(whole.selections());
+            declined.addAll(whole.declined());
+            for (Batch batch : whole.batches()) {
                 wanted = wanted && sink.accept(batch);
             }
             memory.add(-page.size());

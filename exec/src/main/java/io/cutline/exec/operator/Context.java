@@ -8,6 +8,7 @@ import io.cutline.exec.spill.Spill;
 import io.cutline.exec.spill.SpillRun;
 import io.cutline.plan.physical.Step;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 
@@ -22,6 +23,12 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<BuildSide>
     /** The same, with a {@link Memory#part} of this one's memory. */
     public Context part() {
         return new Context(memory.part(), checkpoint, tables, spill);
+    }
+
+    /** The same, with these in the place of some tables. */
+    public Context withTables(Map<Integer, ? extends BuildSide> others) {
+        IntFunction<BuildSide> both = number -> others.containsKey(number) ? others.get(number) : tables.apply(number);
+        return new Context(memory, checkpoint, both, spill);
     }
 
     /** For work on wide values, which takes so long that each of its charges is a checkpoint too. */

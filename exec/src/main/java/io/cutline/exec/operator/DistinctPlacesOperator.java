@@ -3,6 +3,7 @@ package io.cutline.exec.operator;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.memory.Memory;
 import io.cutline.plan.physical.Step;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ final class DistinctPlacesOperator extends Operator {
     private static final int BLOCK_PLACES = Batch.TARGET_ROWS;
 
     private final int column;
+    private final boolean asWords;
     private final Memory memory;
     private final Runnable checkpoint;
     private long[][] blocks = {};
@@ -24,6 +26,7 @@ final class DistinctPlacesOperator extends Operator {
     DistinctPlacesOperator(Step.DistinctPlaces step, Context context, Sink next) {
         super(next);
         column = step.column();
+        asWords = step.asWords();
         memory = context.memory().part();
         checkpoint = context.checkpoint();
     }
@@ -54,6 +57,30 @@ final class DistinctPlacesOperator extends Operator {
 
     @Override
     public void finish() {
+        if (asWords) {
+            passWords();
+        } else {
+            passPlaces();
+        }
+        memory.close();
+        next.finish();
+    }
+
+    private void passWords() {
+        VectorBuilder numbers = new VectorBuilder(Type.INTEGER, blocks.length);
+        VectorBuilder bits = new VectorBuilder(Type.BIGINT, blocks.length);
+        for (int index = 0; index < blocks.length; index++) {
+            for (int word = 0; blocks[index] != null && word < blocks[index].length; word++) {
+                if (blocks[index][word] != 0) {
+                    numbers.addLong((long) index * blocks[index].length + word);
+                    bits.addLong(blocks[index][word]);
+                }
+            }
+        }
+        pass(new Batch(bits.size(), List.of(numbers.build(), bits.build())));
+    }
+
+    private void passPlaces() {
         boolean wanted = !anyNull || pass(Batches.nulls(List.of(Type.INTEGER), 1));
         long[] places = new long[blocks.length == 0 ? 0 : Batch.TARGET_ROWS + BLOCK_PLACES];
         int count = 0;
@@ -71,7 +98,5 @@ final class DistinctPlacesOperator extends Operator {
                 count = 0;
             }
         }
-        memory.close();
-        next.finish();
     }
 }

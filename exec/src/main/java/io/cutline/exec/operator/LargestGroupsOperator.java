@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 
 /** Takes the partial states of a {@link Step.LargestGroups}, each group once. */
-final class LargestGroupsOperator extends Operator {
+public final class LargestGroupsOperator extends Operator {
     private final Step.LargestGroups step;
     private final RowCollector states;
     private final Memory memory;
@@ -20,31 +20,53 @@ final class LargestGroupsOperator extends Operator {
     /** The largest sums so far, with one more than is kept. */
     private final PriorityQueue<Double> largest = new PriorityQueue<>();
 
-    private LargestGroupsOperator(Step.LargestGroups step, Context context, Sink next) {
+    private final BitSet seenRanges = new BitSet();
+    private final SharedKeys shared;
+
+    /** @param shared the places whose sums count several times */
+    public LargestGroupsOperator(Step.LargestGroups step, SharedKeys shared, Context context, Sink next) {
         super(next);
+        this.shared = shared;
         this.step = step;
         memory = context.memory().part();
         states = new RowCollector(memory);
     }
 
     static Sink open(Step.LargestGroups step, Context context, Sink next) {
-        return new AggregationOperator(step.sums(), context, new LargestGroupsOperator(step, context, next));
+        return new AggregationOperator(
+                step.sums(), context, new LargestGroupsOperator(step, SharedKeys.NONE, context, next));
     }
 
     @Override
     public boolean accept(Batch rows) {
         double least = threshold();
+        int[] kept = new int[rows.rows()];
+        int count = 0;
         for (int row = 0; row < rows.rows(); row++) {
-            double sum = sumOf(rows, row);
+            double sum = sumOf(rows, row, least);
             if (sum > least) {
+                kept[count++] = row;
                 largest.add(sum);
                 if (largest.size() > step.keep() + 1) {
                     largest.remove();
                 }
                 least = threshold();
             }
+            seenRanges.set(rangeOf(rows, row));
         }
-        return states.accept(rows);
+        return states.accept(Batches.keep(rows, kept, count));
+    }
+
+    private int rangeOf(Batch rows, int row) {
+        return step.byPlace() ? (int) ((LongVector) rows.column(0)).values()[row] / step.placesInRange() : 0;
+    }
+
+    /** Of the key, with all its places. It may err low if it is at most {@code least}. */
+    private double sumOf(Batch rows, int row, double least) {
+        double sum = sumOf(rows, row);
+        return shared.most() > 1 && sum * shared.most() > least
+                ? sum * shared.placesWithKeyOf((int) ((LongVector) rows.column(0)).values()[row])
+                : sum;
     }
 
     /** No group that is left out has more. */
@@ -74,21 +96,18 @@ final class LargestGroupsOperator extends Operator {
         VectorBuilder keys = new VectorBuilder(step.sums().types().getFirst(), step.keep());
         VectorBuilder ranges = new VectorBuilder(Type.INTEGER, step.keep());
         VectorBuilder excess = new VectorBuilder(Type.DOUBLE, step.keep());
-        BitSet seen = new BitSet();
+
         for (Batch rows : states.batches()) {
             for (int row = 0; row < rows.rows(); row++) {
-                int range =
-                        step.byPlace() ? (int) ((LongVector) rows.column(0)).values()[row] / step.placesInRange() : 0;
-                double sum = sumOf(rows, row);
-                seen.set(range);
+                double sum = sumOf(rows, row, threshold);
                 if (sum > threshold) {
                     keys.addFrom(rows.column(0), row);
-                    ranges.addLong(range);
+                    ranges.addLong(rangeOf(rows, row));
                     excess.addDouble(sum - threshold);
                 }
             }
         }
-        seen.stream().forEach(range -> {
+        seenRanges.stream().forEach(range -> {
             keys.addNull();
             ranges.addLong(range);
             excess.addDouble(threshold);

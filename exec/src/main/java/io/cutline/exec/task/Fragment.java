@@ -11,6 +11,7 @@ import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.LateKey;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
 import java.util.List;
@@ -38,13 +39,24 @@ public record Fragment(
         List<Step> steps,
         Optional<KeyFilter> late,
         @Added(tag = 0, skippable = true) Optional<Expr.Literal> bound,
-        @Added(tag = 1) Map<Integer, ConciseTable> conciseTables) {
+        @Added(tag = 1) Map<Integer, ConciseTable> conciseTables,
+        @Added(tag = 2) Optional<ByNumbers> numbers) {
     public Fragment(Goal goal, Target target, ScanSpec scan, List<Step> steps) {
-        this(goal, target, scan, List.of(), Map.of(), steps, Optional.empty(), Optional.empty(), Map.of());
+        this(
+                goal,
+                target,
+                scan,
+                List.of(),
+                Map.of(),
+                steps,
+                Optional.empty(),
+                Optional.empty(),
+                Map.of(),
+                Optional.empty());
     }
 
     public Fragment withTables(Map<Integer, JoinTable> others) {
-        return new Fragment(goal, target, scan, keys, others, steps, late, bound, conciseTables);
+        return new Fragment(goal, target, scan, keys, others, steps, late, bound, conciseTables, numbers);
     }
 
     InMemoryTable table(int number) {
@@ -87,6 +99,13 @@ public record Fragment(
                                 && aggregate.calls().isEmpty()));
     }
 
+    /** Whether about as many rows leave as the scan finds. */
+    boolean givesEachRow() {
+        return steps.stream()
+                .allMatch(step ->
+                        step instanceof Step.Filter || step instanceof Step.Project || step instanceof Step.Probe);
+    }
+
     boolean probesByKey(int table) {
         return steps.stream()
                 .anyMatch(step -> step instanceof Step.Probe probe && probe.table() == table && !probe.byPlace());
@@ -98,6 +117,9 @@ public record Fragment(
         for (InMemoryTable table : allTables().toList()) {
             shape = 31 * shape + Integer.numberOfLeadingZeros(table.keyCount()) / 2;
         }
+        if (numbers.isPresent()) {
+            shape = 31 * shape + Long.numberOfLeadingZeros(numbers.get().size()) / 2;
+        }
         for (Step step : steps) {
             shape = 31 * shape + step.getClass().getAnnotation(Tag.class).value();
         }
@@ -108,7 +130,7 @@ public record Fragment(
     public List<Step> merge() {
         return switch (steps.isEmpty() ? null : steps.getLast()) {
             case Step.Aggregate aggregate -> List.of(aggregate.fromStates());
-            case Step.DistinctPlaces _ -> List.of(new Step.DistinctPlaces(0));
+            case Step.DistinctPlaces places when !places.asWords() -> List.of(new Step.DistinctPlaces(0));
             case Step.Sort _, Step.Limit _ -> List.of(steps.getLast());
             case Step.GroupLimit _, Step.Rank _ -> List.of(steps.get(steps.size() - 2), steps.getLast());
             case null, default -> List.of();

@@ -1,6 +1,7 @@
 package io.cutline.exec.task;
 
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.data.Column;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -14,11 +15,16 @@ import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.PlaceOffsetOperator;
 import io.cutline.exec.operator.Sink;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardStore;
+import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.JoinScanner;
+import io.cutline.shard.numbering.NumberScanner;
+import io.cutline.shard.numbering.Numberings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -40,6 +46,8 @@ final class OpenFragment {
     private final SequencedMap<Integer, Scanner> scanners = new LinkedHashMap<>();
     private final AtomicReference<Object> bound = new AtomicReference<>();
     private volatile boolean overflowed;
+    private JoinScanner joinScanner;
+    private final PlaceRanges ranges = new PlaceRanges();
 
     OpenFragment(Packed packed, KeyLists lists, Memory memory, ShardStore store) {
         // Decoded strings take several times their encoding, and the charge must come before they do.
@@ -63,7 +71,8 @@ final class OpenFragment {
             KeyFilter filter = fragment.keys().get(i);
             Type type = fragment.scan().columns().get(filter.column()).type();
             // The worker's own check could reject the one row that the shards gave for a key.
-            boolean oneRowEach = fragment.wantsOnlyDistinct(filter.column())
+            boolean oneRowEach = fragment.numbers().isEmpty()
+                    && fragment.wantsOnlyDistinct(filter.column())
                     && capped.check().equals(Expr.TRUE);
             terms.add(new ScanSpec.Terms(
                     filter.column(),
@@ -174,6 +183,36 @@ final class OpenFragment {
             scanners.put(batch, CpuScheduler.keepingCore(() -> capped.scanner(store, lists)));
         }
         return scanners.get(batch);
+    }
+
+    /** A scan {@link ByNumbers} has no list above the cap. */
+    private ScanSpec wholeScan() {
+        return fragment.scan().withTerms(terms);
+    }
+
+    synchronized JoinScanner joinScanner(List<IndexJoin> joins) {
+        if (joinScanner == null) {
+            joinScanner = CpuScheduler.keepingCore(
+                    () -> store.joinIndices().scanner(fragment.target().index(), wholeScan(), joins, memory));
+        }
+        return joinScanner;
+    }
+
+    Numberings numberings() {
+        return store.numberings();
+    }
+
+    NumberScanner numberScanner(Column key) {
+        return store.numberings().scanner(fragment.target().index(), key, wholeScan());
+    }
+
+    /** For the rows that have one value in a column. */
+    Scanner scannerOf(int column, Vector key) {
+        return capped.scanner(store, Lists.concat(terms, List.of(new ScanSpec.Terms(column, key))));
+    }
+
+    PlaceRanges ranges() {
+        return ranges;
     }
 
     private ScanSpec.Terms batchOf(ScanSpec.Terms list, int batch) {

@@ -2,8 +2,11 @@ package io.cutline.exec.task;
 
 import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.data.Batch;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.shard.numbering.NumberSet;
+import io.cutline.shard.numbering.Selection;
 import java.util.List;
 
 /** A worker's answer. An error in the query, such as a division by zero, fails the call instead. */
@@ -42,7 +45,25 @@ public sealed interface ScanReply {
     @Tag(3)
     record Untranslated() implements ScanReply {}
 
-    record Rows(List<Batch> batches) {}
+    /**
+     * @param selections what a scan for numbers gives in place of batches
+     * @param declined what remains of shards that cannot be read {@link ByNumbers}. The page counts them as finished
+     */
+    record Rows(
+            List<Batch> batches,
+            @Added(tag = 0) List<Selection> selections,
+            @Added(tag = 1) List<ShardCursor> declined) {
+        public Rows(List<Batch> batches) {
+            this(batches, List.of(), List.of());
+        }
+
+        public static long bytesOf(Selection selection) {
+            return selection.values().sizeInBytes()
+                    + selection.sets().stream()
+                            .mapToLong(NumberSet::sizeInBytes)
+                            .sum();
+        }
+    }
 
     /**
      * @param cpuNanos the part of {@code busyNanos} for which the request's first thread had a core

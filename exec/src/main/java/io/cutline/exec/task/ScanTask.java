@@ -34,7 +34,7 @@ import java.util.function.BooleanSupplier;
  */
 final class ScanTask {
     private static final long ALONE_NANOS = Duration.ofMillis(5).toNanos();
-    private static final long PAGE_NANOS = Duration.ofSeconds(1).toNanos();
+    static final long PAGE_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long LOOK_AT_READERS_NANOS = Duration.ofMillis(100).toNanos();
     private static final int SMALL_SLICES_PER_CORE = 8;
     private static final double MERGED_SHARE = 0.6;

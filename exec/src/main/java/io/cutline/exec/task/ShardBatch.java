@@ -2,20 +2,15 @@ package io.cutline.exec.task;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
-import io.cutline.core.memory.MemoryAccount;
 import io.cutline.exec.operator.Context;
-import io.cutline.exec.operator.RowCollector;
-import io.cutline.exec.operator.Sink;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** Shards that one thread scans together, for one key batch, into one set of operators. */
 record ShardBatch(List<Readers.Position> shards) {
     private static final long MOST_DOCUMENTS = 2_500_000;
-    private static final int TABLE_PAGES = 4;
 
     /**
      * @param rest what remains of these shards, as a slice of its own
@@ -111,7 +106,7 @@ record ShardBatch(List<Readers.Position> shards) {
         return shards.getFirst().cursor().batch();
     }
 
-    private List<ShardReader> readers() {
+    List<ShardReader> readers() {
         return shards.stream().map(Readers.Position::reader).toList();
     }
 
@@ -125,9 +120,19 @@ record ShardBatch(List<Readers.Position> shards) {
         if (fragment.fragment().goal() == Fragment.Goal.SAMPLE) {
             return new Outcome(List.of(sample(scanner).toRow()), List.of(), 0, false);
         }
-        // What the scan holds for a moment does not count towards the page.
+
         try (Memory reading = fragment.memory().part()) {
-            Feed feed = new Feed(fragment, batch(), context, reading, pageBytes, request.numbering());
+            Feed feed = new Feed(
+                    fragment,
+                    context,
+                    reading,
+                    pageBytes,
+                    out -> fragment.open(
+                            batch(),
+                            context,
+                            request.numbering()
+                                    .map(wanted -> wanted.originatingHere(out))
+                                    .orElse(out)));
             return ordered ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
         }
     }
@@ -147,12 +152,7 @@ record ShardBatch(List<Readers.Position> shards) {
         List<Readers.Position> rest = new ArrayList<>();
         long visited = 0;
         for (Readers.Position shard : shards) {
-            feed.throughSeqNo = shard.cursor().afterSeqNo();
-            if (feed.wanted && !feed.isFull()) {
-                feed.context.checkpoint().run();
-                visited += scanner.scan(shard.reader(), feed.throughSeqNo, feed);
-                feed.reading.set(0);
-            }
+            visited += feed.readInOrder(scanner, shard);
             if (feed.isFull()) {
                 rest.add(shard.at(shard.cursor().after(feed.throughSeqNo)));
             } else {
@@ -161,91 +161,5 @@ record ShardBatch(List<Readers.Position> shards) {
         }
         boolean full = feed.isFull();
         return new Outcome(feed.finish(), rest, visited, full);
-    }
-
-    /** Takes a scan's rows into the fragment's steps, until those want no more or hold a page's worth. */
-    private static final class Feed implements Scanner.Rows, Scanner.Pages {
-        private final OpenFragment fragment;
-        private final Context context;
-        private final long pageBytes;
-        private final Memory reading;
-        private final RowCollector output;
-        private final Sink first;
-        private final boolean groups;
-        private boolean wanted = true;
-        private boolean overPage;
-        private long throughSeqNo;
-
-        Feed(
-                OpenFragment fragment,
-                int batch,
-                Context context,
-                Memory reading,
-                long pageBytes,
-                Optional<NumberedRows.Wanted> numbering) {
-            this.fragment = fragment;
-            this.reading = reading;
-            this.context = context;
-            this.pageBytes = pageBytes;
-            groups = fragment.endsInAggregate();
-            output = new RowCollector(context.memory());
-            first = fragment.open(
-                    batch,
-                    context,
-                    numbering.map(wanted -> wanted.originatingHere(output)).orElse(output));
-        }
-
-        @Override
-        public boolean accept(Batch rows) {
-            context.checkpoint().run();
-            if (rows.rows() > 0) {
-                wanted = first.accept(rows);
-                overPage = isOverPage(context.memory().used());
-                fragment.tighten(first.bound());
-            }
-            return wanted && !overPage;
-        }
-
-        @Override
-        public boolean accept(Batch rows, long through) {
-            throughSeqNo = through;
-            return accept(rows);
-        }
-
-        @Override
-        public Object bound() {
-            return fragment.tighten(null);
-        }
-
-        @Override
-        public MemoryAccount memory() {
-            return context.account(reading);
-        }
-
-        /** Groups take several times as much in a hash table as in a page. They may, while the node has memory to spare. */
-        private boolean isOverPage(long bytes) {
-            if (bytes <= pageBytes || !groups || bytes > TABLE_PAGES * pageBytes) {
-                return bytes > pageBytes;
-            }
-            try (Memory spare = fragment.memory().part()) {
-                return !spare.trySet(TABLE_PAGES * pageBytes);
-            }
-        }
-
-        boolean isFull() {
-            return wanted && overPage;
-        }
-
-        /** Steps that want no more have reached the query's LIMIT, so later batches are not needed either. */
-        void addNextBatch(Readers.Position shard, List<Readers.Position> rest) {
-            if (wanted && shard.cursor().batch() + 1 < fragment.batchCount()) {
-                rest.add(shard.at(shard.cursor().nextBatch()));
-            }
-        }
-
-        List<Batch> finish() {
-            first.finish();
-            return output.batches();
-        }
     }
 }

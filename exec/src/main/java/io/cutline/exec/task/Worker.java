@@ -167,9 +167,19 @@ public final class Worker implements AutoCloseable {
                 ScanTask.checkpoint(abandoned);
                 OpenFragment fragment = entry.held().open();
                 try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
-                    Optional<ScanReply.Page> page = new ScanTask(
-                                    request, fragment, cpu, request.pageBytes(pageBytes), abandoned)
-                            .run(readers, stopwatch, staysHere);
+                    long bytes = request.pageBytes(pageBytes);
+                    Optional<ScanReply.Page> page =
+                            switch (fragment.fragment().numbers().orElse(null)) {
+                                case null ->
+                                    new ScanTask(request, fragment, cpu, bytes, abandoned)
+                                            .run(readers, stopwatch, staysHere);
+                                case ByNumbers.Join _ ->
+                                    Optional.of(new IndexJoinTask(request, fragment, cpu, bytes, abandoned)
+                                            .run(readers, stopwatch, staysHere));
+                                case ByNumbers.Select _, ByNumbers.Fetch _ ->
+                                    Optional.of(new SelectTask(request, fragment, cpu, bytes, abandoned)
+                                            .run(readers, stopwatch, staysHere));
+                            };
                     if (page.isPresent()) {
                         moreToCome = (!page.get().remaining().isEmpty()
                                         || entry.held().isLarge())

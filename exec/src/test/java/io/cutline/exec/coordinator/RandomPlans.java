@@ -150,6 +150,35 @@ public record RandomPlans(RandomGenerator random, List<String> indices, boolean 
         return random.nextInt(3) == 0 ? project(joined) : aggregate(joined);
     }
 
+    /** As SQL gives them: joins of scans with few columns, whose keys are seldom read again. */
+    public Plan narrowJoins(int joins) {
+        Plan joined = scanOf(indices.getFirst(), random.nextInt(4) == 0 ? List.of(0) : List.of(0, 1, 2));
+        for (int i = 0; i < joins; i++) {
+            int column = random.nextInt(joined.types().size());
+            Type type = joined.types().get(column);
+            int key = any(IntStream.range(0, COLUMNS.size())
+                    .filter(at -> COLUMNS.get(at).type() == type)
+                    .boxed()
+                    .toList());
+            Plan other = scanOf(
+                    any(indices.subList(1, indices.size())),
+                    random.nextBoolean() ? List.of(key) : List.of(key, key == 4 ? 3 : 4));
+            var kind = random.nextBoolean() ? Plan.Join.Kind.INNER : any(List.of(Plan.Join.Kind.values()));
+            joined = random.nextBoolean()
+                    ? new Plan.Join(kind, joined, other, List.of(new Plan.Join.Key(column, 0, false)), Expr.TRUE)
+                    : new Plan.Join(kind, other, joined, List.of(new Plan.Join.Key(0, column, false)), Expr.TRUE);
+        }
+        int column = random.nextInt(joined.types().size());
+        return random.nextBoolean()
+                ? aggregate(joined)
+                : new Plan.Project(
+                        joined, List.of(new Expr.Ref(column, joined.types().get(column))));
+    }
+
+    private Plan scanOf(String index, List<Integer> output) {
+        return new Plan.Scan(index, COLUMNS, someFilter(), output);
+    }
+
     private Expr someFilter() {
         return random.nextBoolean()
                 ? Expr.TRUE

@@ -168,6 +168,41 @@ public class RandomPlansTest {
         }
     }
 
+    /** The join indices here are plain loops, so a wrong row is the engine's. They decline at any page. */
+    @ParameterizedTest(name = "numbers {0}, cap {1}, pages of {2} bytes, {3}% declined, fan-out {4}")
+    @CsvSource({"ON, 65000, 8000000, 0, 0", "ON, 8, 1000, 3, 0", "RANDOM, 65, 3000, 5, 2"})
+    void plansGiveTheSameRowsByNumbersWhereverANodeDeclines(
+            ProjectionMode numbers, int cap, long pageBytes, int declinedPercent, int fanOut) throws IOException {
+        RandomPlans random = new RandomPlans(new SplittableRandom(SEED + cap), List.copyOf(SIZES.keySet()), cap != 8);
+        EngineSettings settings = TestCluster.settings(pageBytes)
+                .with(KeyNumbering.ON)
+                .with(fanOut == 0 ? Branching.FLAT : new Branching(1, fanOut));
+        Random faults = new Random(SEED);
+        try (TestCluster cluster = new TestCluster(
+                folder,
+                settings,
+                numbers,
+                (_, store) -> new PlainJoinIndices(store, () -> faults.nextInt(100) < declinedPercent))) {
+            Reference reference = load(cluster, random, cap, fanOut == 0 ? 2 : 5);
+            Cut cut = cluster.cut();
+            int byNumbers = 0;
+            for (int i = 0; i < PLANS; i++) {
+                Plan plan = switch (i % 7) {
+                    case 0 -> random.aroundShrunkJoins(1 + i % 3);
+                    case 1 -> random.star();
+                    case 2 -> random.firstOfJoins(1 + i % 3 / 2);
+                    case 3 -> random.whole(1 + i % 3);
+                    default -> random.narrowJoins(1 + i % 3);
+                };
+                Engine engine = cluster.engine(random.any(TestCluster.NODES));
+                String analysis = check(engine, cluster.query(plan, cut), reference, "-Dseed=" + SEED + ", plan " + i);
+                byNumbers += analysis.contains("by a join index") ? 1 : 0;
+            }
+            assertThat(byNumbers).isGreaterThan(PLANS / 20);
+            cluster.awaitIdle();
+        }
+    }
+
     /** Where numbers are forced, so are concise tables. The dimensions have NULL and repeated keys. */
     @ParameterizedTest(
             name = "numbers {0}, projections {1}, cap {2}, pages of {3} bytes, {4}% of replies lost, fan-out {5}")

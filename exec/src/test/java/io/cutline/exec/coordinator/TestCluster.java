@@ -3,6 +3,7 @@ package io.cutline.exec.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Mapping;
@@ -27,10 +28,12 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.store.LuceneShardStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +48,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Four engines over real shards, two replicas of each. The last node holds none, so it must ask for its counts. */
@@ -70,6 +74,15 @@ public class TestCluster implements AutoCloseable {
     }
 
     public TestCluster(Path folder, EngineSettings settings, ProjectionMode projections) {
+        this(folder, settings, projections, (_, store) -> store.joinIndices());
+    }
+
+    /** @param joinIndices gives those that a node's engine is to use */
+    TestCluster(
+            Path folder,
+            EngineSettings settings,
+            ProjectionMode projections,
+            BiFunction<String, ShardStore, JoinIndices> joinIndices) {
         this.folder = folder;
         Catalog catalog = new Catalog() {
             @Override
@@ -85,13 +98,31 @@ public class TestCluster implements AutoCloseable {
         for (String name : NODES) {
             LuceneShardStore store =
                     new LuceneShardStore(projections, MemoryPool.of(NodeSettings.inForce()), System::nanoTime);
+            store.numberings().proposeThrough(this::renumber);
             LocalShards local = (index, _, shard) -> Optional.ofNullable(shards.get(new Place(name, index, shard)));
             MeterRegistry meters = new SimpleMeterRegistry();
             var host = new QueryEngine.Host(
-                    new PeerHealth(network.join(name), scheduler), scheduler, catalog, local, store, spillFolder(name));
+                    new PeerHealth(network.join(name), scheduler),
+                    scheduler,
+                    catalog,
+                    local,
+                    with(store, joinIndices.apply(name, store)),
+                    spillFolder(name));
             QueryEngine engine = new QueryEngine(host, settings, meters);
             nodes.put(name, new Node(store, engine, host, meters));
         }
+    }
+
+    private static ShardStore with(ShardStore store, JoinIndices indices) {
+        return indices.equals(store.joinIndices())
+                ? store
+                : Reflection.newProxy(ShardStore.class, (_, method, args) -> {
+                    try {
+                        return method.getName().equals("joinIndices") ? indices : method.invoke(store, args);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
     }
 
     public Path spillFolder(String node) {
@@ -138,7 +169,7 @@ public class TestCluster implements AutoCloseable {
                 id, json(indices.get(name).mapping(), row).getBytes(StandardCharsets.UTF_8), Optional.empty());
     }
 
-    public void write(String name, List<Write> all) throws IOException {
+    public synchronized void write(String name, List<Write> all) throws IOException {
         IndexInfo index = indices.get(name);
         Map<Integer, List<Write>> byShard = new TreeMap<>();
         all.forEach(write -> byShard.computeIfAbsent(index.shardOf(write.id()), _ -> new ArrayList<>())
@@ -153,8 +184,29 @@ public class TestCluster implements AutoCloseable {
         }
     }
 
+    /** Stands in for a shard's log. */
+    private synchronized CompletableFuture<?> renumber(UUID index, int shard, Write.Renumber entry) {
+        Shard.Stamp stamp = new Shard.Stamp(logIndex++, 1, 0);
+        Mapping mapping = indices.values().stream()
+                .filter(each -> each.uuid().equals(index))
+                .findAny()
+                .orElseThrow()
+                .mapping();
+        try {
+            for (String node : NODES) {
+                Shard replica = shards.get(new Place(node, index, shard));
+                if (replica != null) {
+                    replica.apply(stamp, mapping, List.of(entry));
+                }
+            }
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
     /** The node no longer serves its replicas, though the catalog still names it. */
-    public void closeReplicas(String node) {
+    public synchronized void closeReplicas(String node) {
         for (Place place : List.copyOf(shards.keySet())) {
             if (place.node().equals(node)) {
                 shards.remove(place).close();

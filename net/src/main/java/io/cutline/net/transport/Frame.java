@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 /** The header of a message on a connection. On the wire: a length, this header, then the request or reply, if any. */
 sealed interface Frame {
     /** Raised when a message changes in a way that an older build could misread, or could not do without. A new tag or added field alone is no such change. */
-    int WIRE_VERSION = 6;
+    int WIRE_VERSION = 7;
 
     int MAX_BYTES = 512 << 20;
 

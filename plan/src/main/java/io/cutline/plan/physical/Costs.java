@@ -39,6 +39,31 @@ final class Costs {
 
     static final double MANY_TEXT_KEYS = 100_000;
 
+    /** Fewer keys do not repay a set of numbers for each shard. */
+    static final double NUMBERED_KEYS = 128;
+    /** A further table of fewer rows is sent whole, and needs no column of its own in a join index. */
+    static final double LOOKED_UP_KEYS = 4096;
+    /** The most rows that a numbered index may have for a key, on average. */
+    static final double MEMBERS_PER_KEY = 4;
+    /** And the most that a query may select for any one. */
+    static final double MEMBERS_OF_HOT_KEY = 64;
+
+    /** A smaller index looks keys up in a projection about as fast as they could be located, and in one step. */
+    static final double LOCATED_DOCUMENTS = 1_000_000;
+
+    /** An origin selects a number. */
+    static final double PER_NUMBER = 8;
+    /** Each worker receives it, and looks at its rows. */
+    static final double PER_NUMBER_ON_WORKER = 8;
+
+    /** To send and to receive. */
+    private static final double PER_BYTE = 20;
+
+    /** Of giving every worker a copy. */
+    static double ofBroadcast(double bytes, int workers) {
+        return PER_BYTE * bytes * workers;
+    }
+
     private Costs() {}
 
     /** Of a build side with these rows. */

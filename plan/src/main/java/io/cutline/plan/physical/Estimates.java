@@ -309,4 +309,8 @@ final class Estimates {
         }
         return new KeyColumn(statistics, size.rows(), true);
     }
+
+    PhysicalPlanner.Counts counts() {
+        return counts;
+    }
 }

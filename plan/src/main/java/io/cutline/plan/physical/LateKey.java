@@ -15,6 +15,7 @@ import java.util.function.IntUnaryOperator;
  */
 public final class LateKey {
     private static final int GONE = -1;
+    private static final int NO_TABLE = -1;
 
     private final int table;
     private final IntUnaryOperator tableWidths;
@@ -39,6 +40,28 @@ public final class LateKey {
         List<Step> onCoordinator = key.carryThrough(split.onCoordinator());
         key.spell(onCoordinator);
         return new StageSplit(onWorkers, onCoordinator);
+    }
+
+    /** @param column where the integer stands after the steps, or a negative number if they have dropped it */
+    public record Carried(List<Step> steps, int column) {}
+
+    /**
+     * The steps for rows that have an integer in the place of a key. Empty if one of them needs the key itself.
+     *
+     * @param mayGroup whether they may group by the integer instead
+     */
+    public static Optional<Carried> carry(
+            List<Step> steps, int column, boolean mayGroup, IntUnaryOperator tableWidths) {
+        LateKey key = new LateKey(column, NO_TABLE, tableWidths);
+        List<Step> rewritten = new ArrayList<>();
+        for (Step step : steps) {
+            Optional<Step> carrying = key.column == GONE ? Optional.of(step) : key.carry(step);
+            if (carrying.isEmpty() || (!mayGroup && step instanceof Step.Aggregate && key.column != GONE)) {
+                return Optional.empty();
+            }
+            rewritten.add(carrying.get());
+        }
+        return Optional.of(new Carried(rewritten, key.column));
     }
 
     private List<Step> carryThrough(List<Step> steps) {
@@ -68,7 +91,9 @@ public final class LateKey {
             case Step.Project project -> carry(project);
             case Step.Probe probe -> carry(probe);
             case Step.Aggregate aggregate
-            when aggregate.calls().isEmpty() && aggregate.groupBy().size() == 1 -> {
+            when table != NO_TABLE
+                    && aggregate.calls().isEmpty()
+                    && aggregate.groupBy().size() == 1 -> {
                 int input = column;
                 yield carry(aggregate).map(carried -> column == 0 ? new Step.DistinctPlaces(input) : carried);
             }
@@ -84,7 +109,8 @@ public final class LateKey {
                                 true));
             // A whole sort may be followed by a step that a relay repeats with it, and nothing must come between them.
             case Step.Sort sort
-            when sort.keep() < Step.ALL && sort.keys().stream().noneMatch(key -> key.column() == column) ->
+            when (sort.keep() < Step.ALL || table == NO_TABLE)
+                    && sort.keys().stream().noneMatch(key -> key.column() == column) ->
                 Optional.of(new Step.Sort(withPlace(sort.types(), column), sort.keys(), sort.keep()));
 
             default -> Optional.empty();
@@ -96,7 +122,7 @@ public final class LateKey {
         int copy = GONE;
         for (int i = 0; i < columns.size(); i++) {
             if (reads(columns.get(i), column)) {
-                if (copy != GONE || !(columns.get(i) instanceof Expr.Ref)) {
+                if (copy != GONE || !(Exprs.withoutWidening(columns.get(i)) instanceof Expr.Ref)) {
                     return Optional.empty();
                 }
                 copy = i;

@@ -27,6 +27,16 @@ public final class PhysicalPlanner {
         /** @param documents about how many the index has */
         ColumnStatistics statistics(String index, Column column, double documents);
 
+        /** About how many nodes a scan of the index goes to. */
+        default int workers(String index) {
+            return 1;
+        }
+
+        /** Whether joins may go by numbers. */
+        default boolean mayNumber() {
+            return false;
+        }
+
         /** Whether what is meant for many keys is to be done for any, as tests want. */
         default boolean isForced() {
             return false;

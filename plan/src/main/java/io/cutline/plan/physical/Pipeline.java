@@ -1,6 +1,7 @@
 package io.cutline.plan.physical;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.wire.Tag;
@@ -22,7 +23,22 @@ public record Pipeline(Source source, List<Step> steps) {
     @Tag(0)
     public record Scan(
             String index, ScanSpec spec, List<KeyFilter> keys, Optional<Estimate> estimate, Optional<Extent> extent)
-            implements Source {}
+            implements Source {
+        public List<Type> types() {
+            return Lists.map(spec.output(), column -> spec.columns().get(column).type());
+        }
+
+        /** The same rows, in other columns. */
+        public Scan giving(List<Integer> output) {
+            var other = new ScanSpec(
+                    spec.columns(), spec.filter(), spec.terms(), spec.bloomPredicates(), output, spec.since());
+            return new Scan(index, other, keys, estimate, extent);
+        }
+
+        public Scan withKeys(List<KeyFilter> others) {
+            return new Scan(index, spec, others, estimate, extent);
+        }
+    }
 
     public sealed interface Extent {}
 

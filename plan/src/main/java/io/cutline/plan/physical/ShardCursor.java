@@ -35,6 +35,10 @@ public record ShardCursor(int shard, long cutSeqNo, int batch, long afterSeqNo) 
     }
 
     public ShardCursor nextBatch() {
-        return new ShardCursor(shard, cutSeqNo, batch + 1, -1);
+        return atBatch(batch + 1);
+    }
+
+    public ShardCursor atBatch(int other) {
+        return new ShardCursor(shard, cutSeqNo, other, -1);
     }
 }

@@ -133,7 +133,8 @@ public record StageSplit(List<Step> onWorkers, List<Step> onCoordinator) {
         return step instanceof Step.Filter
                 || step instanceof Step.Project
                 || step instanceof Step.Hash
-                || step instanceof Step.LargestGroups;
+                || step instanceof Step.LargestGroups
+                || (step instanceof Step.DistinctPlaces places && places.asWords());
     }
 
     private static boolean isSendable(Step step, IntPredicate broadcastable) {

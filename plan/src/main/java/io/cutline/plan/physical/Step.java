@@ -9,6 +9,7 @@ import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.logical.Plan;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One operator, with its parameters bound. {@code types} are always those of its input. */
 public sealed interface Step {
@@ -19,7 +20,14 @@ public sealed interface Step {
     record Filter(Expr condition) implements Step {}
 
     @Tag(1)
-    record Project(List<Expr> columns) implements Step {}
+    record Project(List<Expr> columns) implements Step {
+        /** Leaves rows of these types as they are. */
+        public static Project identity(List<Type> types) {
+            return new Project(IntStream.range(0, types.size())
+                    .<Expr>mapToObj(column -> new Expr.Ref(column, types.get(column)))
+                    .toList());
+        }
+    }
 
     /** Replaces its one column by that column's hashes. */
     @Tag(2)
@@ -29,9 +37,17 @@ public sealed interface Step {
     @Tag(20)
     record KeyAtPlace(int table, int column) implements Step {}
 
-    /** Gives each place that one column has, once and in rising order, in which they pack into a few bits each. */
+    /**
+     * Gives each place that one column has, once and in rising order, in which they pack into a few bits each.
+     *
+     * @param asWords whether to give a bitmap of them instead: a row for each word, with its number and its bits
+     */
     @Tag(30)
-    record DistinctPlaces(int column) implements Step {}
+    record DistinctPlaces(int column, @Added(tag = 0) boolean asWords) implements Step {
+        public DistinctPlaces(int column) {
+            this(column, false);
+        }
+    }
 
     /**
      * Joins its input to a table. The output and the residual have the left's columns first, whichever side that is.

@@ -24,5 +24,9 @@ public record TopNPushdown(int table, List<Try> tries, List<Sketch> sketches, Pi
      * @param column of the candidates' scan
      * @param leastKeys with fewer, so many rows would be sifted that the whole join is cheaper
      */
-    public record Sketch(int column, Pipeline hashes, long expectedKeys, long leastKeys) {}
+    public record Sketch(int column, Pipeline hashes, long expectedKeys, long leastKeys) {
+        Pipeline.Scan scan() {
+            return (Pipeline.Scan) hashes.source();
+        }
+    }
 }

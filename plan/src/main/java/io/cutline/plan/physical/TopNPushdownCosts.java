@@ -11,9 +11,10 @@ final class TopNPushdownCosts {
     private static final int MOST_SKETCHED_KEYS = 2_000_000;
     private static final int SPARE_ROWS = 8;
     private static final int GROWTH = 8;
+    private static final int SKETCH_BYTES_PER_KEY = 3;
 
     /** A scan that gives every value with which {@code output} of the sorted scan can be joined, and perhaps others. */
-    record Keys(int output, Plan.Scan scan, double rows, double possible) {}
+    record Keys(int output, Plan.Scan scan, double rows, double possible, boolean numbered) {}
 
     private record Priced(TopNPushdown.Try attempt, double cost) {}
 
@@ -21,6 +22,9 @@ final class TopNPushdownCosts {
     private final List<Keys> keys = new ArrayList<>();
     private final double sortedRows;
     private final int shards;
+    private final int workers;
+    /** An index of no more documents is taken to send its keys as numbers. */
+    private final double mostNumbered;
     /** The share of the sorted scan's rows that survive the joins. */
     private final double surviving;
 
@@ -31,6 +35,8 @@ final class TopNPushdownCosts {
         this.wanted = wanted;
         Estimate sorted = estimates.of(lineage.scan(), List.of());
         shards = sorted.shards();
+        workers = estimates.counts().workers(lineage.scan().index());
+        mostNumbered = estimates.counts().mayNumber() ? sorted.documents() : 0;
         sortedRows = Math.max(1, sorted.rows());
         surviving = Math.min(1, estimates.of(input, List.of()).rows() / sortedRows);
         for (Lineage.Partner partner : lineage.partners()) {
@@ -43,7 +49,12 @@ final class TopNPushdownCosts {
                                 Estimate size = estimates.of(source.scan(), List.of());
                                 double possible = Math.min(size.documents(), sorted.documents());
                                 if (size.rows() < Math.min(possible / 2, MOST_SKETCHED_KEYS)) {
-                                    keys.add(new Keys(output, only(source, column), size.rows(), possible));
+                                    keys.add(new Keys(
+                                            output,
+                                            only(source, column),
+                                            size.rows(),
+                                            possible,
+                                            size.documents() <= mostNumbered));
                                 }
                             }));
         }
@@ -93,16 +104,21 @@ final class TopNPushdownCosts {
 
     private Priced price(boolean bloomFiltered, int growth) {
         double passing = 1;
+        boolean numbered = keys.stream().allMatch(Keys::numbered);
         double cost = Costs.PER_SHARD * shards;
         for (Keys some : bloomFiltered ? keys : List.<Keys>of()) {
             passing *= some.rows() / some.possible();
-            cost += Costs.PER_STAGE + Costs.PER_SKETCHED_KEY * some.rows();
+            cost += Costs.PER_STAGE
+                    + some.rows()
+                            * (numbered
+                                    ? Costs.PER_NUMBER + Costs.PER_NUMBER_ON_WORKER * workers
+                                    : Costs.PER_SKETCHED_KEY + Costs.ofBroadcast(SKETCH_BYTES_PER_KEY, workers - 1));
         }
         // The less of the selecting that sketches do, the more depends on estimates and on an even spread of keys.
         double share = Math.min(1, surviving / passing);
         double rows = growth * ((double) wanted + SPARE_ROWS) * ((bloomFiltered ? 3.05 : 3.25) - 2 * share) / share;
         cost += Costs.PER_CANDIDATE * (rows - (double) wanted)
-                + (bloomFiltered ? Costs.PER_BLOOM_FILTERED_ROW * rows / passing : 0);
+                + (bloomFiltered && !numbered ? Costs.PER_BLOOM_FILTERED_ROW * rows / passing : 0);
         boolean useful = rows <= Math.min(MOST_ROWS, sortedRows * passing);
         return new Priced(
                 new TopNPushdown.Try(Math.clamp((long) rows, 1, MOST_ROWS), bloomFiltered),

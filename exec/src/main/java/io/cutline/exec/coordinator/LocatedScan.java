@@ -1,0 +1,89 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.data.Vector;
+import io.cutline.exec.Engine;
+import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.Sink;
+import io.cutline.exec.task.ByNumbers;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.NumberedJoin;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.shard.join.Origin;
+import io.cutline.shard.numbering.NumberSet;
+import io.cutline.shard.numbering.Numberings;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A scan of a numbered index for the keys of a few rows of a larger one. That one's join index knows their numbers. So each shard
+ * only reads its own few, where otherwise every shard would look up every key.
+ *
+ * @param joined the larger index
+ */
+record LocatedScan(
+        Pipeline pipeline,
+        KeyFilter key,
+        Vector values,
+        IndexInfo joined,
+        Scans scans,
+        Locator locator,
+        QueryControl control) {
+
+    static Optional<LocatedScan> of(
+            Pipeline pipeline,
+            Context context,
+            Engine.Query query,
+            Scans scans,
+            Locator locator,
+            QueryControl control) {
+        var scan = (Pipeline.Scan) pipeline.source();
+        if (scan.keys().isEmpty() || !NumberedJoin.mayLocate(scan, scans)) {
+            return Optional.empty();
+        }
+        Optional<IndexInfo> largest = query.indices().values().stream()
+                .filter(index -> !index.equals(query.indices().get(scan.index())))
+                .max(Comparator.comparingInt(index -> index.settings().shards()))
+                .filter(index -> scans.isForced() || index.settings().shards() >= scans.shardsOf(scan.index()));
+        return largest.flatMap(joined -> scan.keys().stream()
+                .filter(key -> Numberings.canNumber(scan.spec().columns().get(key.column())))
+                .flatMap(key -> DynamicFilterChoice.worthSending(scan, key, context.tables()).stream()
+                        .map(values -> new LocatedScan(pipeline, key, values, joined, scans, locator, control)))
+                .min(Comparator.comparingInt(located -> located.values.size()))
+                .filter(located -> scans.canSend(context.tables().apply(located.key.table()))));
+    }
+
+    /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */
+    boolean answer(Context outer, Sink out) {
+        var scan = (Pipeline.Scan) pipeline.source();
+        Origin origin = scans.originOf(scan, scan.spec().columns().get(key.column()));
+        return control.await(locator.locate(new Locator.Question(origin, values), joined))
+                .filter(located -> !located.reply().sets().isEmpty())
+                .flatMap(located -> {
+                    NumberedScans numbered = new NumberedScans(scans);
+                    return numbered.attempt(outer, context -> {
+                        Members found = fetch(numbered, origin, located.reply().sets(), context);
+                        locator.notice(origin, located, Lists.map(found.sets(), NumberSet::extent));
+                        Sink sink = context.open(pipeline.steps(), out);
+                        context.emit(found.values(), sink);
+                        sink.finish();
+                        return true;
+                    });
+                })
+                .isPresent();
+    }
+
+    /** The shards add the rows of any newer numbers. Those that have other keys are dropped by the join. */
+    private Members fetch(NumberedScans numbered, Origin origin, List<NumberSet> sets, Context context) {
+        var scan = (Pipeline.Scan) pipeline.source();
+        long bytes = sets.stream().mapToLong(NumberSet::sizeInBytes).sum();
+        return numbered.select(
+                scan.withKeys(Lists.filter(scan.keys(), other -> !other.equals(key))),
+                new ByNumbers.Fetch(origin.key(), sets, true),
+                pipeline,
+                List.of(new ScanReport.Joined(key.table(), 0, values.size(), bytes)),
+                context);
+    }
+}

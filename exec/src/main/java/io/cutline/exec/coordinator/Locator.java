@@ -1,0 +1,84 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.data.Vector;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Codec;
+import io.cutline.exec.exchange.RemoteWork;
+import io.cutline.exec.task.Packed;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.join.Origin;
+import io.cutline.shard.numbering.Extent;
+import io.cutline.shard.numbering.NumberSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Finds the numbers that spell some keys, in a join index of this node or another. Thread-safe. */
+final class Locator {
+    record Question(Origin origin, Vector keys) {}
+
+    /** @param sets one for each of the origin's shards, or none if the node has no join index that knows them */
+    record Answer(List<NumberSet> sets) {}
+
+    record News(Origin origin, List<Extent> extents) {}
+
+    private static final Rpc<Packed, Answer> LOCATE = Rpc.of("join.locate", Rpc.Lane.QUERY, Packed.class, Answer.class);
+    private static final Rpc<Packed, Answer> BULK_LOCATE =
+            Rpc.of("join.bulk_locate", Rpc.Lane.BULK, Packed.class, Answer.class);
+    private static final Rpc<News, Rpc.Empty> NOTICE =
+            Rpc.of("join.notice", Rpc.Lane.QUERY, News.class, Rpc.Empty.class);
+
+    /** The origins read every number that the index does not know, so it is told once those are this many. */
+    private static final int MOST_UNKNOWN = 64;
+
+    private final Transport transport;
+    private final JoinIndices indices;
+    private final Questions questions;
+
+    Locator(Transport transport, JoinIndices indices, Questions questions) {
+        this.transport = transport;
+        this.indices = indices;
+        this.questions = questions;
+    }
+
+    void serve(Executor executor) {
+        Transport.Handler<Packed, Answer> handler =
+                (_, packed) -> CompletableFuture.supplyAsync(() -> answer(packed.unpack(Question.class)), executor);
+        transport.serve(LOCATE, handler);
+        transport.serve(BULK_LOCATE, handler);
+        transport.serve(
+                NOTICE,
+                (_, news) -> CompletableFuture.runAsync(() -> indices.notice(news.origin, news.extents), executor)
+                        .thenApply(_ -> Rpc.Empty.INSTANCE));
+    }
+
+    private Answer answer(Question question) {
+        return new Answer(indices.locate(question.origin, question.keys).orElse(List.of()));
+    }
+
+    /** @param joined an index whose nodes are likely to have a join index for the origin */
+    CompletableFuture<Optional<RemoteWork.Answer<Answer>>> locate(Question question, IndexInfo joined) {
+        String self = transport.self();
+        if (joined.groups().stream().anyMatch(group -> group.readers().contains(self))) {
+            return CompletableFuture.completedFuture(Optional.of(new RemoteWork.Answer<>(self, answer(question))));
+        }
+        Packed packed = Packed.encoded(Codec.of(Question.class), question);
+        return questions.ask(
+                joined.groupOf(joined.shardOf(self)).readers(), packed.isLarge() ? BULK_LOCATE : LOCATE, packed);
+    }
+
+    /** Tells the node that located some numbers what their origins have since given, if that is much. */
+    void notice(Origin origin, RemoteWork.Answer<Answer> located, List<Extent> extents) {
+        long unknown = extents.stream().mapToLong(Extent::count).sum()
+                - located.reply().sets.stream()
+                        .mapToLong(set -> set.extent().count())
+                        .sum();
+        if (unknown > MOST_UNKNOWN
+                || extents.stream().anyMatch(extent -> extent.next().isPresent())) {
+            var _ = questions.ask(List.of(located.node()), NOTICE, new News(origin, extents));
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Type;
+import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.Sink;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.physical.NumberedSide;
+import io.cutline.shard.numbering.NumberSet;
+import io.cutline.shard.numbering.Selection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The rows that the origins of a {@link NumberedSide} have selected. As a rule their sets go on to the workers unopened.
+ *
+ * @param values has a row for each code of each set
+ * @param sets by rising shard
+ * @param codeBases for each set, the row of its code 0
+ */
+record Members(Batch values, List<NumberSet> sets, int[] codeBases) {
+    static Members of(List<Type> types, List<Selection> selections) {
+        record Based(NumberSet set, int base) {}
+        List<Based> all = new ArrayList<>();
+        int base = 0;
+        for (Selection selection : selections) {
+            for (NumberSet set : selection.sets()) {
+                all.add(new Based(set, base));
+            }
+            base += selection.values().rows();
+        }
+        all.sort(Comparator.comparingInt(each -> each.set.extent().name().shard()));
+        return new Members(
+                Batch.concat(types, Lists.map(selections, Selection::values)),
+                Lists.map(all, Based::set),
+                all.stream().mapToInt(Based::base).toArray());
+    }
+
+    int size() {
+        return Math.toIntExact(sets.stream().mapToLong(NumberSet::size).sum());
+    }
+
+    /** For each place, its row of the values. */
+    int[] codes() {
+        return IntStream.range(0, sets.size())
+                .flatMap(set -> Arrays.stream(sets.get(set).codes()).map(code -> codeBases[set] + code))
+                .toArray();
+    }
+
+    /** Hands on the values, each with its code after it. */
+    void emitByCode(Context context, Sink sink) {
+        context.emit(tagged(values, LongStream.range(0, values.rows()).toArray()), sink);
+    }
+
+    /**
+     * Hands on some members' values, each with its place after it.
+     *
+     * @param wanted gives the words of a bitmap of their places
+     */
+    void emitByPlace(IntToLongFunction wanted, Context context, Sink sink) {
+        long[] places = new long[Batch.TARGET_ROWS];
+        int start = 0;
+        for (int set = 0; set < sets.size(); set++) {
+            int end = start + sets.get(set).size();
+            int[] codes = values.columns().isEmpty() ? null : sets.get(set).codes();
+            int count = 0;
+            for (int place = start, next; place < end; place = next) {
+                next = (int) Math.min(end, (place | (Long.SIZE - 1)) + 1L);
+                long bits = wanted.applyAsLong(place / Long.SIZE) & (-1L << place) & (-1L >>> -next);
+                for (long first = place & -Long.SIZE; bits != 0; bits &= bits - 1) {
+                    places[count++] = first + Long.numberOfTrailingZeros(bits);
+                }
+                if (count > 0 && (next == end || count + Long.SIZE > places.length)) {
+                    if (!context.emit(at(Arrays.copyOf(places, count), start, codes, codeBases[set]), sink)) {
+                        return;
+                    }
+                    count = 0;
+                }
+            }
+            start = end;
+        }
+    }
+
+    private Batch at(long[] places, int firstPlace, int[] codes, int base) {
+        if (codes == null) {
+            return tagged(new Batch(places.length, List.of()), places);
+        }
+        int[] rows = new int[places.length];
+        Arrays.setAll(rows, row -> base + codes[(int) places[row] - firstPlace]);
+        return tagged(values.gather(rows, rows.length), places);
+    }
+
+    private static Batch tagged(Batch rows, long[] tags) {
+        return new Batch(tags.length, Lists.concat(rows.columns(), List.of(new LongVector(Type.INTEGER, tags, null))));
+    }
+
+    /** The numbers at some places, which rise. There is a set for every shard. */
+    List<NumberSet> numbersAt(int[] places) {
+        List<NumberSet> picked = new ArrayList<>();
+        var walk = new NumberSet.Sink() {
+            final int[] numbers = new int[places.length];
+            int found;
+            int place;
+
+            @Override
+            public void add(int block, long keys, int code) {
+                int end = place + Long.bitCount(keys);
+                for (; found < places.length && places[found] < end; found++) {
+                    long bit = Long.expand(1L << (places[found] - place), keys);
+                    numbers[found] = block * Long.SIZE + Long.numberOfTrailingZeros(bit);
+                }
+                place = end;
+            }
+        };
+        for (NumberSet set : sets) {
+            int before = walk.found;
+            set.forEach(walk);
+            picked.add(NumberSet.of(
+                    set.extent(), Arrays.copyOfRange(walk.numbers, before, walk.found), new int[walk.found - before]));
+        }
+        return picked;
+    }
+}

@@ -1,0 +1,245 @@
+package io.cutline.exec.coordinator;
+
+import com.google.common.collect.Maps;
+import io.cutline.core.data.LongVector;
+import io.cutline.exec.operator.Branch;
+import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.HashBuilder;
+import io.cutline.exec.operator.Sink;
+import io.cutline.exec.task.ByNumbers;
+import io.cutline.exec.task.ScanReply;
+import io.cutline.plan.physical.BuildKey;
+import io.cutline.plan.physical.NumberedJoin;
+import io.cutline.plan.physical.NumberedSide;
+import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.ShardCursor;
+import io.cutline.plan.physical.StageSplit;
+import io.cutline.plan.physical.Step;
+import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.numbering.NumberSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Runs one {@link NumberedJoin}: selects its sides' members, and sends their numbers with its scan. For the query's own thread. */
+final class NumberedJoinRun {
+    /** With no more tags than this, workers group by tag, and the table stays here. */
+    private static final int FEW_TAGS = 4096;
+
+    private static final int MEMBERS_PER_TAG = 2;
+
+    private final NumberedJoin join;
+    private final Pipeline pipeline;
+    private final PhysicalPlan plan;
+    private final Scans scans;
+    private final NumberedScans numbered;
+    private final PipelineRunner.Observer observer;
+
+    /** @param pipeline the one that the join was made from */
+    NumberedJoinRun(
+            NumberedJoin join, Pipeline pipeline, PhysicalPlan plan, Scans scans, PipelineRunner.Observer observer) {
+        this.join = join;
+        this.pipeline = pipeline;
+        this.plan = plan;
+        this.scans = scans;
+        this.observer = observer;
+        numbered = new NumberedScans(scans);
+    }
+
+    /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */
+    boolean answer(Context outer, Sink out) {
+        return attempt(outer, context -> {
+                    run(selectAll(context), context, out);
+                    return true;
+                })
+                .isPresent();
+    }
+
+    <T> Optional<T> attempt(Context outer, Function<Context, T> work) {
+        return numbered.attempt(outer, work);
+    }
+
+    NumberedSide driver() {
+        return join.sides().getFirst();
+    }
+
+    /** The last side's origins are asked while the first's are, if it needs no table. */
+    private List<Members> selectAll(Context context) {
+        List<NumberedSide> sides = join.sides();
+        Members[] all = new Members[sides.size()];
+        if (sides.size() > 1 && sides.getLast().origin().keys().isEmpty()) {
+            scans.sideBySide(
+                    checkpoint -> all[all.length - 1] = select(
+                            sides.getLast(), new Context(context.memory(), checkpoint, _ -> null, context.spill())),
+                    () -> all[0] = select(driver(), context));
+        }
+        for (int i = 0; i < all.length; i++) {
+            NumberedSide side = sides.get(i);
+            all[i] = all[i] == null ? select(side, context) : all[i];
+            if (tableOf(side).steps().stream().allMatch(Step.Project.class::isInstance)) {
+                observer.observe(side.table(), all[i].size(), true);
+            }
+        }
+        return List.of(all);
+    }
+
+    Members select(NumberedSide side, Context context) {
+        return numbered.select(side.origin(), new ByNumbers.Select(side.key()), tableOf(side), List.of(), context);
+    }
+
+    /** The values of some of the driving side's members. */
+    Members fetch(List<NumberSet> numbers, Context context) {
+        var asked = new ByNumbers.Fetch(driver().key(), numbers, false);
+        return numbered.select(driver().origin(), asked, tableOf(driver()), List.of(), context);
+    }
+
+    /** Joins these members, one lot for each side, and finishes the sink. */
+    void run(List<Members> members, Context outer, Sink out) {
+        if (join.existence().isPresent()) {
+            emitExisting(join.existence().get(), members.getFirst(), outer, out);
+            return;
+        }
+        Map<Integer, HashBuilder> tables = new HashMap<>();
+        Set<Integer> ofFewTags = new HashSet<>();
+        for (int i = 0; i < members.size(); i++) {
+            NumberedSide side = join.sides().get(i);
+            if (!side.steps().isEmpty()) {
+                tables.put(side.table(), table(side, members.get(i), outer));
+            }
+            int tags = members.get(i).values().rows();
+            if (!side.byPlace() && tags <= Math.min(FEW_TAGS, members.get(i).size() / MEMBERS_PER_TAG)) {
+                ofFewTags.add(side.table());
+            }
+        }
+        Context context = outer.withTables(Maps.transformValues(tables, HashBuilder::table));
+        scan(
+                join.sides(),
+                members,
+                EarlyAggregate.byTag(join.steps(), context, scans::canSend, ofFewTags::contains),
+                context,
+                out);
+        tables.values().forEach(HashBuilder::close);
+    }
+
+    private static HashBuilder table(NumberedSide side, Members members, Context context) {
+        var rows = new HashBuilder(side.types(), List.of(new BuildKey(side.tagColumn(), false)), context);
+        Sink sink = context.open(side.steps(), rows);
+        if (side.byPlace()) {
+            members.emitByPlace(_ -> -1L, context, sink);
+        } else {
+            members.emitByCode(context, sink);
+        }
+        sink.finish();
+        return rows;
+    }
+
+    private void emitExisting(NumberedJoin.Existence existence, Members members, Context context, Sink out) {
+        context.memory().add(members.size() / Byte.SIZE);
+        long[] matched = new long[Math.ceilDiv(members.size(), Long.SIZE)];
+        scan(join.sides(), List.of(members), join.steps(), context, words -> {
+            long[] numbers = ((LongVector) words.column(0)).values();
+            long[] bits = ((LongVector) words.column(1)).values();
+            for (int row = 0; row < bits.length; row++) {
+                matched[(int) numbers[row]] |= bits[row];
+            }
+            return true;
+        });
+        Sink sink = context.open(existence.steps(), out);
+        members.emitByPlace(word -> existence.keepsMatched() ? matched[word] : ~matched[word], context, sink);
+        sink.finish();
+    }
+
+    /** Runs some steps on the rows that join these members, and finishes the sink. */
+    void scan(List<NumberedSide> sides, List<Members> members, List<Step> steps, Context context, Sink out) {
+        if (members.getFirst().size() == 0) {
+            context.open(steps, out).finish();
+        } else {
+            scans.run(
+                    join.scan(),
+                    List.of(),
+                    steps,
+                    context,
+                    new Scans.Reader(new Joining(sides, members, context)),
+                    out);
+        }
+    }
+
+    private Pipeline tableOf(NumberedSide side) {
+        return side.table() == NumberedSide.NO_TABLE
+                ? new Pipeline(side.origin(), List.of())
+                : plan.tables().get(side.table()).pipeline();
+    }
+
+    private final class Joining implements NumberedScan {
+        private final List<NumberedSide> sides;
+        private final List<Members> members;
+        private final Context context;
+        private final List<IndexJoin> joins = new ArrayList<>();
+        private final List<ShardCursor> declined = new ArrayList<>();
+        private boolean anyRows;
+
+        Joining(List<NumberedSide> sides, List<Members> members, Context context) {
+            this.sides = sides;
+            this.members = members;
+            this.context = context;
+            for (NumberedSide side : sides) {
+
+                Members its = members.get(joins.size());
+                var origin = scans.originOf(side.origin(), side.key());
+                joins.add(new IndexJoin(
+                        side.column(), origin, its.sets(), its.codeBases(), side.byPlace(), side.match()));
+            }
+        }
+
+        @Override
+        public ByNumbers asked() {
+            return new ByNumbers.Join(joins);
+        }
+
+        @Override
+        public ScanReport report(StageSplit split, SentKeys keys) {
+            List<ScanReport.Joined> sent = new ArrayList<>();
+            for (IndexJoin each : joins) {
+                NumberedSide side = sides.get(sent.size());
+                long bytes =
+                        each.sets().stream().mapToLong(NumberSet::sizeInBytes).sum();
+                int width = join.existence().isPresent() ? 0 : side.types().size();
+                sent.add(new ScanReport.Joined(side.table(), width, each.size(), bytes));
+            }
+            StageSplit shown = join.existence().isEmpty()
+                    ? split
+                    : new StageSplit(
+                            split.onWorkers(),
+                            pipeline.steps().stream()
+                                    .dropWhile(step -> !(step instanceof Step.Probe))
+                                    .toList());
+            return numbered.remember(new ScanReport((Pipeline.Scan) pipeline.source(), shown, keys, sent));
+        }
+
+        @Override
+        public void take(ScanReply.Rows page) {
+            if (!page.declined().isEmpty() && !(join.streams() && anyRows)) {
+                throw new NumberedScans.Declined(
+                        "a node had no join index for " + join.scan().index());
+            }
+            anyRows |= !page.batches().isEmpty();
+            declined.addAll(page.declined());
+        }
+
+        @Override
+        public void readDeclined(List<Step> onWorkers, Branch sink) {
+            if (!declined.isEmpty()) {
+                scans.note(
+                        "Some of " + join.scan().index() + " was joined by its keys, since a node had no join index");
+                new SpelledJoin(join.scan(), driver(), members.getFirst(), onWorkers, scans)
+                        .read(declined, context, sink);
+            }
+        }
+    }
+}

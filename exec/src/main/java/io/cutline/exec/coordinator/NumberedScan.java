@@ -1,0 +1,22 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.exec.operator.Branch;
+import io.cutline.exec.task.ByNumbers;
+import io.cutline.exec.task.ScanReply;
+import io.cutline.plan.physical.StageSplit;
+import io.cutline.plan.physical.Step;
+import java.util.List;
+
+/** What a scan {@link ByNumbers} needs of its reader. */
+interface NumberedScan {
+    ByNumbers asked();
+
+    /** A report on the scan of the plan that it stands for. */
+    ScanReport report(StageSplit split, SentKeys keys);
+
+    /** Takes what a page has beside its rows. It may throw, to end the scan. */
+    void take(ScanReply.Rows page);
+
+    /** Gives the sink what the workers would have, had none declined. */
+    default void readDeclined(List<Step> onWorkers, Branch sink) {}
+}

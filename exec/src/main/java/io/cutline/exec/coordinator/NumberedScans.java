@@ -1,0 +1,90 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.memory.Memory;
+import io.cutline.exec.operator.Context;
+import io.cutline.exec.task.ByNumbers;
+import io.cutline.exec.task.ScanReply;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.StageSplit;
+import io.cutline.shard.numbering.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+
+/** The scans by numbers that one pipeline tries. If a node declines one, none of them counts, and the pipeline goes by its keys. */
+final class NumberedScans {
+    private final Scans scans;
+    private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
+
+    /** Ends the try. */
+    static final class Declined extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Declined(String why) {
+            super(why, null, false, false);
+        }
+    }
+
+    NumberedScans(Scans scans) {
+        this.scans = scans;
+    }
+
+    /** Runs some work, with an account of its own. Empty if a node declined. */
+    <T> Optional<T> attempt(Context outer, Function<Context, T> work) {
+        Context context = outer.part();
+        try (Memory _ = context.memory()) {
+            return Optional.of(work.apply(context));
+        } catch (Declined e) {
+            reports.forEach(ScanReport::decline);
+            scans.note("A join went by its keys and not by numbers, since " + e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    ScanReport remember(ScanReport report) {
+        reports.add(report);
+        return report;
+    }
+
+    /**
+     * Asks the origins for members, which stay charged to the context.
+     *
+     * @param shown the pipeline of the plan that the scan stands for
+     */
+    Members select(
+            Pipeline.Scan origin, ByNumbers asked, Pipeline shown, List<ScanReport.Joined> sent, Context context) {
+        List<Selection> selections = new ArrayList<>();
+        Memory held = context.memory().part();
+        NumberedScan reader = new NumberedScan() {
+            @Override
+            public ByNumbers asked() {
+                return asked;
+            }
+
+            @Override
+            public ScanReport report(StageSplit split, SentKeys keys) {
+                return remember(new ScanReport(
+                        (Pipeline.Scan) shown.source(), new StageSplit(List.of(), shown.steps()), keys, sent));
+            }
+
+            @Override
+            public void take(ScanReply.Rows page) {
+                if (!page.declined().isEmpty()) {
+                    throw new Declined("a shard of " + origin.index() + " had no numbers at this cut");
+                }
+                // Members cannot spill, and a table of keys can.
+                if (!held.trySet(held.used()
+                        + page.selections().stream()
+                                .mapToLong(ScanReply.Rows::bytesOf)
+                                .sum())) {
+                    throw new Declined("the rows of " + origin.index() + " did not fit in memory");
+                }
+                selections.addAll(page.selections());
+            }
+        };
+        scans.run(origin, List.of(), List.of(), context, new Scans.Reader(reader), _ -> true);
+        return Members.of(origin.types(), selections);
+    }
+}

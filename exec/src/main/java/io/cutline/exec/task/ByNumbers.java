@@ -1,0 +1,45 @@
+package io.cutline.exec.task;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.wire.Tag;
+import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.numbering.NumberSet;
+import java.util.List;
+
+/** How a fragment's scan deals in the numbers that shards give to keys. A node that cannot do it declines. */
+public sealed interface ByNumbers {
+    /** How many numbers it carries. */
+    long size();
+
+    /** In place of rows, the numbers of their keys in this column. */
+    @Tag(0)
+    record Select(Column key) implements ByNumbers {
+        @Override
+        public long size() {
+            return 0;
+        }
+    }
+
+    /**
+     * As {@link Select}, among some numbers only.
+     *
+     * @param sets one for each shard that is asked
+     * @param withNewer whether all the numbers beyond a set's extent are among them too
+     */
+    @Tag(1)
+    record Fetch(Column key, List<NumberSet> sets, boolean withNewer) implements ByNumbers {
+        @Override
+        public long size() {
+            return sets.stream().mapToLong(NumberSet::size).sum();
+        }
+    }
+
+    /** The rows that join some numbers of other indices. A cursor's batch is then a place of the first join. */
+    @Tag(2)
+    record Join(List<IndexJoin> joins) implements ByNumbers {
+        @Override
+        public long size() {
+            return joins.stream().mapToLong(IndexJoin::size).sum();
+        }
+    }
+}

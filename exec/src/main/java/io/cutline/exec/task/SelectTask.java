@@ -1,0 +1,125 @@
+package io.cutline.exec.task;
+
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.data.Batch;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.numbering.Extent;
+import io.cutline.shard.numbering.NumberScanner;
+import io.cutline.shard.numbering.NumberSet;
+import io.cutline.shard.numbering.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** The origin's part in a join by numbers: which numbers pass a filter, and their values. */
+final class SelectTask extends NumbersTask {
+    /** The keys of fewer are soon sent as they are. */
+    private static final long MANY_DOCUMENTS = 500_000;
+    /** To fetch fewer numbers is not worth a second thread. */
+    private static final long MANY_FETCHED = 2048;
+
+    private final ByNumbers asked;
+    private final List<Selection> selections = new ArrayList<>();
+    private final List<Readers.Position> rest = new ArrayList<>();
+    private final List<Readers.Position> declined = new ArrayList<>();
+    private long bytes;
+    private long visited;
+    private boolean begun;
+
+    SelectTask(
+            ScanRequest request, OpenFragment fragment, CpuScheduler cpu, long pageBytes, BooleanSupplier abandoned) {
+        super(request, fragment, cpu, pageBytes, abandoned);
+        asked = fragment.fragment().numbers().orElseThrow();
+    }
+
+    @Override
+    Outcome read(List<Readers.Position> shards) {
+        MemoryAccount account = newContext(memory).account(memory);
+        if (asked instanceof ByNumbers.Fetch fetch) {
+            NumberScanner scanner = fragment.numberScanner(fetch.key());
+            Map<Integer, NumberSet> byShard =
+                    Maps.uniqueIndex(fetch.sets(), set -> set.extent().name().shard());
+            readEach(
+                    Lists.map(shards, shard -> new ShardBatch(List.of(shard))),
+                    fetch.size() > MANY_FETCHED,
+                    one -> fetch(
+                            scanner, one.getFirst(), byShard.get(one.getFirst().shard()), fetch.withNewer(), account));
+        } else {
+            NumberScanner scanner = fragment.numberScanner(((ByNumbers.Select) asked).key());
+            readEach(ShardBatch.of(shards, 1), true, readers -> scanner.select(readers, account));
+        }
+        return new Outcome(List.of(), selections, bytes, rest, declined, visited);
+    }
+
+    private void readEach(List<ShardBatch> slices, boolean onIdleCores, Function<List<ShardReader>, Selection> select) {
+        IntConsumer read = at -> {
+            ShardBatch slice = slices.get(at);
+            if (begin(slice)) {
+                add(slice, select.apply(slice.readers()));
+            }
+        };
+        if (onIdleCores) {
+            CpuScheduler.forEach(slices.size(), read);
+        } else {
+            IntStream.range(0, slices.size()).forEach(read);
+        }
+    }
+
+    private synchronized boolean begin(ShardBatch slice) {
+        if (begun && isTimeToReply(bytes)) {
+            rest.addAll(slice.shards());
+            return false;
+        }
+        begun = true;
+        return true;
+    }
+
+    private synchronized void add(ShardBatch slice, Selection selection) {
+        slice.shards().stream()
+                .filter(shard -> selection.declined().contains(shard.cursor().shard()))
+                .forEach(declined::add);
+        selections.add(selection);
+        bytes += ScanReply.Rows.bytesOf(selection);
+        visited += selection.size();
+    }
+
+    private Selection fetch(
+            NumberScanner scanner, ShardReader reader, NumberSet set, boolean withNewer, MemoryAccount account) {
+        Extent known = set.extent();
+        int[] numbers = set.numbers();
+        if (withNewer) {
+            int count = fragment.numberings()
+                    .extent(reader, known.name())
+                    .map(Extent::count)
+                    .orElse(0);
+            numbers = Ints.concat(numbers, IntStream.range(known.count(), count).toArray());
+        }
+        Optional<NumberScanner.Found> found = scanner.fetch(reader, known.name(), numbers, account);
+        if (found.isEmpty()) {
+            return new Selection(new Batch(0, List.of()), List.of(), List.of(reader.shard()));
+        }
+        int[] passed = found.get().places().clone();
+        for (int i = 0; i < passed.length; i++) {
+            passed[i] = numbers[passed[i]];
+        }
+        NumberSet members = NumberSet.of(
+                withNewer ? found.get().extent() : known,
+                passed,
+                IntStream.range(0, passed.length).toArray());
+        return new Selection(found.get().rows(), List.of(members), List.of());
+    }
+
+    @Override
+    boolean isWorthAnotherReplica(List<Readers.Position> shards) {
+        return shards.getFirst().documents() * fragment.fragment().target().shards() > MANY_DOCUMENTS;
+    }
+}
