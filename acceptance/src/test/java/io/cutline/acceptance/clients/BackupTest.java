@@ -264,8 +264,8 @@ class BackupTest {
         Files.write(documents, Arrays.copyOf(whole, whole.length - 1));
         assertThat(run(fresh, "restore").output()).contains("fragile.0.ndjson.gz is damaged");
         Files.write(documents, whole);
-        forgeManifest("\"format\" : 2", "\"format\" : 3");
-        assertThat(run(fresh, "restore").output()).contains("the backup has format 3");
+        forgeManifest("\"format\" : 3", "\"format\" : 4");
+        assertThat(run(fresh, "restore").output()).contains("the backup has format 4");
         assertThat(fresh.rest(0).get("/fragile").status()).isEqualTo(404);
 
         forgeManifest("\"format\" : 3", "\"format\" : 2");

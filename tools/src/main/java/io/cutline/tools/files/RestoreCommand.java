@@ -41,7 +41,8 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         var folder = new BackupFolder(dir);
-        List<Manifest.Index> indices = chosen(folder.verify());
+        Manifest manifest = folder.verify();
+        List<Manifest.Index> indices = chosen(manifest);
         for (Manifest.Index index : indices) {
             if (remote(index).describe().isPresent()) {
                 throw new IllegalStateException(index.name() + " exists, so nothing was restored");
@@ -51,6 +52,12 @@ public final class RestoreCommand implements Callable<Integer> {
                 Router router = new Router(List.of(options.node()))) {
             for (Manifest.Index index : indices) {
                 restore(index, folder, router, reader);
+                if (index.hasTombstones()) {
+                    try (var saved = folder.open(BackupFolder.tombstonesName(index.name()))) {
+                        var cut = manifest.cut().required("seq_no").required(index.name());
+                        Tombstones.restore(index.name(), saved, cut, reader, importer(index, router));
+                    }
+                }
             }
         }
         restoreAliases(indices);
@@ -121,11 +128,10 @@ public final class RestoreCommand implements Callable<Integer> {
             map(index, mapped, width);
             mapped = width;
             long before = done;
-            var importer = new Importer(router, index.name(), Importer.OnClash.SKIP, bad -> {
-                throw new IllegalStateException("a document of " + index.name() + " was refused: " + bad.reason());
-            });
             try (Rows rows = folder.documents(index.name(), width, sent::add)) {
-                done += importer.run(rows, count -> bar.show(before + count)).saved();
+                done += importer(index, router)
+                        .run(rows, count -> bar.show(before + count))
+                        .saved();
             }
         }
         map(index, mapped, index.fields().size());
@@ -133,6 +139,12 @@ public final class RestoreCommand implements Callable<Integer> {
             // Only now, since a document may be older than the rule for unmapped fields.
             remote(index).putMapping(index.mappings());
         }
+    }
+
+    private static Importer importer(Manifest.Index index, Router router) {
+        return new Importer(router, index.name(), Importer.OnClash.SKIP, bad -> {
+            throw new IllegalStateException("a document of " + index.name() + " was refused: " + bad.reason());
+        });
     }
 
     /** Adds these of the fields, in the order that their columns had. */
