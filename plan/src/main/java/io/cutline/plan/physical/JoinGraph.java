@@ -3,12 +3,15 @@ package io.cutline.plan.physical;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The sizes of the joins of any inputs of a {@link JoinNest}, whatever their order.
@@ -30,11 +33,14 @@ final class JoinGraph {
 
         private final Estimates.KeyColumn[] columns;
         private final long inputs;
+        /** For each member that has an owner, a number for the columns that it is computed from. */
+        private final int[] bases;
 
         private Edge(List<Member> members) {
             int size = members.size();
             owners = new long[size];
             variables = new int[size];
+            bases = new int[size];
             offered = new double[size];
             columns = new Estimates.KeyColumn[size];
             List<ColumnStatistics> statistics = new ArrayList<>();
@@ -43,6 +49,7 @@ final class JoinGraph {
                 Member member = members.get(i);
                 owners[i] = member.owner();
                 variables[i] = member.variable();
+                bases[i] = member.base();
                 offered[i] = member.owner() == 0 ? member.column().rows() : Double.POSITIVE_INFINITY;
                 columns[i] = member.column();
                 statistics.add(member.column().statistics());
@@ -61,6 +68,28 @@ final class JoinGraph {
             return members;
         }
 
+        /**
+         * An equality between columns that earlier ones have tied together, as {@code a + 1 = c + 1} is after {@code a = b} and
+         * {@code b = c}, is taken to say nothing new.
+         *
+         * @param tied for each base, another to which it is tied, or itself. These members are tied too
+         */
+        private double selectivity(long members, int[] tied) {
+            boolean saysMore = false;
+            int first = -1;
+            for (long rest = members; rest != 0; rest &= rest - 1) {
+                int root = bases[Long.numberOfTrailingZeros(rest)];
+                while (tied[root] != root) {
+                    tied[root] = tied[tied[root]];
+                    root = tied[root];
+                }
+                first = first < 0 ? root : first;
+                saysMore |= root != first;
+                tied[root] = first;
+            }
+            return saysMore ? values.selectivity(members) : 1;
+        }
+
         /** The share of a member's rows that the keys of so many rows of another leave. */
         double passing(int member, int source, double rows) {
             Effort.step();
@@ -70,7 +99,9 @@ final class JoinGraph {
         }
     }
 
-    private record Member(long owner, int variable, Estimates.KeyColumn column) {}
+    private record Member(long owner, int variable, int base, Estimates.KeyColumn column) {}
+
+    private record Base(int input, BitSet columns) {}
 
     /** Two inputs that are joined on several columns have this many times the rows that independent columns would give. */
     private record CompositeKey(long first, long second, double factor) {}
@@ -84,6 +115,7 @@ final class JoinGraph {
     private final List<Edge> edges = new ArrayList<>();
     private final List<CompositeKey> compositeKeys = new ArrayList<>();
     private final List<Correction> corrections = new ArrayList<>();
+    private final Map<Base, Integer> bases = new HashMap<>();
     private final Map<Long, Double> joined = new HashMap<>();
     /** Of one walk over the graph. */
     private long visited;
@@ -125,14 +157,15 @@ final class JoinGraph {
             long owner = 1L << variable.input();
             if ((owners & owner) == 0) {
                 Expr value = variable.value();
-                members.add(
-                        new Member(owner, number, estimates.key(nest.inputs().get(variable.input()), value)));
+                int base = bases.computeIfAbsent(new Base(variable.input(), Exprs.columns(value)), _ -> bases.size());
+                members.add(new Member(
+                        owner, number, base, estimates.key(nest.inputs().get(variable.input()), value)));
             }
             owners |= owner;
         }
         for (DynamicFilter filter : dynamicFilters) {
             if (nest.variableFor(filter.column()) == variables.getFirst() && members.size() < Long.SIZE) {
-                members.add(new Member(0, -1, estimates.key(filter)));
+                members.add(new Member(0, -1, -1, estimates.key(filter)));
             }
         }
         edges.add(new Edge(members));
@@ -168,10 +201,11 @@ final class JoinGraph {
                 double independent = 1;
                 double strictest = 1;
                 double combinations = Double.POSITIVE_INFINITY;
+                int[] tied = untied();
                 for (Edge edge : edges) {
                     if ((edge.inputs & first) != 0 && (edge.inputs & second) != 0) {
                         long pair = edge.membersIn(first | second);
-                        double selectivity = edge.values.selectivity(pair);
+                        double selectivity = edge.selectivity(pair, tied);
                         independent *= selectivity;
                         strictest = Math.min(strictest, selectivity);
                         for (; pair != 0; pair &= pair - 1) {
@@ -187,6 +221,10 @@ final class JoinGraph {
                 }
             }
         }
+    }
+
+    private int[] untied() {
+        return IntStream.range(0, bases.size()).toArray();
     }
 
     List<Edge> edges() {
@@ -239,9 +277,9 @@ final class JoinGraph {
             for (long rest = inputs; rest != 0; rest &= rest - 1) {
                 product *= rowsOf(rest);
             }
+            int[] tied = untied();
             for (Edge edge : edges) {
-                long members = edge.membersIn(inputs);
-                product *= Long.bitCount(members) > 1 ? edge.values.selectivity(members) : 1;
+                product *= edge.selectivity(edge.membersIn(inputs), tied);
             }
             long paired = 0;
             for (CompositeKey key : compositeKeys) {
