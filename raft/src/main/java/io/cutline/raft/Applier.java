@@ -23,6 +23,9 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
  * shutdown can hang on that. It fails the replica instead, and ignores what follows.
  */
 final class Applier extends BaseStateMachine {
+    /** A trim looks at every file of the log. */
+    private static final int BYTES_BETWEEN_TRIMS = 64 << 10;
+
     private final Wiring wiring;
     private final Supplier<RaftLog> log;
     private final LogCache cache;
@@ -30,6 +33,7 @@ final class Applier extends BaseStateMachine {
     private final EntryParts<Long> parts = new EntryParts<>(LogEntryProto::getIndex);
 
     private boolean halted;
+    private long untrimmedBytes;
     private volatile long appliedIndex;
     private volatile Machine.Position durable;
 
@@ -77,7 +81,11 @@ final class Applier extends BaseStateMachine {
         Runnable reply = apply(entry, outcome);
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         reply.run();
-        cache.trimBefore(entry.getIndex());
+        untrimmedBytes += entry.getSerializedSize();
+        if (untrimmedBytes >= BYTES_BETWEEN_TRIMS) {
+            untrimmedBytes = 0;
+            cache.trimBefore(entry.getIndex());
+        }
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
@@ -145,7 +153,7 @@ final class Applier extends BaseStateMachine {
     @Override
     public CompletableFuture<Void> flush(long index) {
         try {
-            wiring.folder().syncNewSegments(log.get().getFlushIndex(), index);
+            wiring.folder().syncNewSegments(cache.stream(), log.get().getFlushIndex(), index);
             return CompletableFuture.completedFuture(null);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);

@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.apache.lucene.util.IOUtils;
 
 /**
  * How far a replica's log is known to have been synced and committed. That tells a damaged log from one whose unsynced end was torn.
@@ -24,6 +25,9 @@ public final class CommitMark {
     private volatile long index = NONE;
     private long syncedIndex = NONE;
     private boolean found;
+
+    /** Null until the first rise. Not a channel, which an interrupt would close. */
+    private RandomAccessFile open;
 
     CommitMark(Path log) {
         this.file = log.resolve("committed");
@@ -67,18 +71,26 @@ public final class CommitMark {
     /** Called by one thread at a time, before anything that the entry did is told to anyone. */
     void raise(long committed) throws IOException {
         if (committed > index) {
-            // Not a channel, which an interrupt would close.
-            try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
-                out.write(encode(committed));
-            }
+            open = open == null ? new RandomAccessFile(file.toFile(), "rw") : open;
+            open.seek(0);
+            open.write(encode(committed));
             index = committed;
         }
+    }
+
+    /** Lets go of the file until the next rise, so that it may be replaced. Not while it is being raised. */
+    void release() {
+        IOUtils.closeWhileHandlingException(open);
+        open = null;
     }
 
     /** As {@link #raise}, and no power cut sets it back. */
     void raiseDurably(long committed) throws IOException {
         if (committed > syncedIndex) {
+            // It is synced by its name, so it must be written by that.
+            release();
             raise(committed);
+
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
                 channel.force(false);
             }

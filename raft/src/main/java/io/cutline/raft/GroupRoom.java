@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
 public record GroupRoom(long cores, long heapBytes, long threads, long maps, long files) {
     private static final int GROUPS_THAT_FILL_A_CORE = 400;
     private static final int THREADS_PER_GROUP = 10;
-    private static final int FILES_PER_GROUP = 2;
+    private static final int FILES_PER_GROUP = 3;
 
     public static GroupRoom ofThisProcess() {
         return new GroupRoom(

@@ -26,6 +26,7 @@ final class LogCache implements AutoCloseable {
     private static final Field EVICTION = field(SegmentedRaftLog.class, "cacheEviction");
     private static final Field CACHE = field(SegmentedRaftLog.class, "cache");
     private static final Field WORKER = field(SegmentedRaftLog.class, "fileLogWorker");
+    private static final Field STREAM = field(WORKER.getType(), "out");
     private static final Field OPEN = field(SegmentedRaftLogCache.class, "openSegment");
     private static final Field CLOSED = field(SegmentedRaftLogCache.class, "closedSegments");
     private static final Field SEGMENTS = field(CLOSED.getType(), "segments");
@@ -79,6 +80,11 @@ final class LogCache implements AutoCloseable {
             }
         }
         return share.resize(bytes());
+    }
+
+    /** What Ratis's writer now appends to. Only on that thread. */
+    Object stream() {
+        return reflect(() -> STREAM.get(WORKER.get(log.get())));
     }
 
     long bytes() {

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +39,9 @@ final class LogFolder {
     private volatile boolean everTrusted;
     private volatile long promisedTerm;
     private volatile boolean loneVoter;
-    private String[] syncedNames = {};
+    /** Ratis's stream to the last file whose name was synced, or null. */
+    private Object syncedStream;
+
     private long syncedIndex;
 
     LogFolder(Path root, UUID group) {
@@ -88,16 +89,19 @@ final class LogFolder {
     }
 
     /**
-     * Ratis syncs what is in its files, but not their names. This runs for every append, so it parses nothing.
+     * Ratis syncs what is in its files, but not their names. This runs for every append, so it lists nothing.
+     *
+     * @param stream by which it writes. Each file that it begins gets a new one, once the one before has its final name
      *
      * @param from how far the log is synced. If that has fallen, it was truncated, and a new file may have an old one's name
      * @param to how far it is about to be
      */
-    synchronized void syncNewSegments(long from, long to) throws IOException {
-        String[] names = current.toFile().list();
-        if (names == null || from < syncedIndex || !Arrays.equals(names, syncedNames)) {
+    @SuppressWarnings("ReferenceEquality")
+    synchronized void syncNewSegments(Object stream, long from, long to) throws IOException {
+        // A folder that is gone fails the sync. Its open file would go on taking entries.
+        if (stream != syncedStream || from < syncedIndex || !Files.isDirectory(current)) {
             IOUtils.fsync(current, true);
-            syncedNames = names;
+            syncedStream = stream;
         }
         syncedIndex = to;
     }
@@ -137,7 +141,6 @@ final class LogFolder {
             writeTerm(lastTerm);
         }
         IOUtils.fsync(current, true);
-        forgetSyncedNames();
     }
 
     /** The file of voters is given this build's format only after that, and so says that there must be a mark. */
@@ -149,11 +152,6 @@ final class LogFolder {
         if (older) {
             writeConfiguration(configuration().orElseThrow());
         }
-    }
-
-    /** A run may give a new file the name of one that was deleted before it began. */
-    private synchronized void forgetSyncedNames() {
-        syncedNames = new String[0];
     }
 
     private void format(Machine.Position durable) throws IOException {

@@ -54,6 +54,9 @@ final class RatisRun implements AutoCloseable {
     private volatile Optional<LearnerFeed> learnerFeed = Optional.empty();
     private volatile boolean closed;
 
+    /** While the machine is durable only this far, there is nothing more to drop. */
+    private long truncatedAtIndex = -1;
+
     /**
      * @param members the voters, unless the folder says
      * @param appliedIndex how far an earlier run took the machine
@@ -229,6 +232,9 @@ final class RatisRun implements AutoCloseable {
     void truncate() throws IOException {
         applier.refreshDurable();
         long durable = applier.durable().index();
+        if (durable == truncatedAtIndex) {
+            return;
+        }
         long needed = replicators().stream()
                 .filter(replicator ->
                         replicator.isInTouch(wiring.settings().electionTimeout().multipliedBy(5)))
@@ -245,6 +251,8 @@ final class RatisRun implements AutoCloseable {
         RaftLog log = division.getRaftLog();
         if (drop > 0) {
             log.purge(ends.get(drop - 1));
+        } else if (ends.size() <= wiring.settings().spareSegments()) {
+            truncatedAtIndex = durable;
         }
     }
 
@@ -334,6 +342,7 @@ final class RatisRun implements AutoCloseable {
     public void close() {
         closed = true;
         applier.halt();
+        wiring.folder().commitMark().release();
         RatisThreads.stopApplying(division);
         learnerFeed.ifPresent(feed -> feed.keepUp(List.of()));
         IOUtils.closeWhileHandlingException(server);

@@ -379,17 +379,33 @@ class DamageTest {
             group.stop("a");
             String current = vote(group, "a").getParent().toString();
             LogFolder log = group.log("a");
-            log.syncNewSegments(4, 5);
+            Object stream = new Object();
+            log.syncNewSegments(stream, 4, 5);
 
             syncs.enable("jdk.FileForce").withoutThreshold();
             syncs.start();
-            log.syncNewSegments(5, 6);
-            log.syncNewSegments(4, 7);
-            log.syncNewSegments(7, 8);
+            log.syncNewSegments(stream, 5, 6);
+            log.syncNewSegments(stream, 4, 7);
+            log.syncNewSegments(stream, 7, 8);
             syncs.dump(folder.resolve("syncs.jfr"));
             assertThat(RecordingFile.readAllEvents(folder.resolve("syncs.jfr")))
                     .filteredOn(event -> event.hasField("path") && current.equals(event.getString("path")))
                     .hasSize(1);
+        }
+    }
+
+    @Test
+    void eachNewFileOfTheLogIsSyncedIntoItsFolderOnce() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.write(1, 10);
+            int before = group.log("a").segments().size();
+            Path current = vote(group, "a").getParent();
+            long syncs = syncsOf(current, () -> group.write(40, 4 << 10)).stream()
+                    .filter(sync -> sync.getString("path").equals(current.toString()))
+                    .count();
+            assertThat(syncs)
+                    .isGreaterThan(1)
+                    .isEqualTo(group.log("a").segments().size() - before);
         }
     }
 

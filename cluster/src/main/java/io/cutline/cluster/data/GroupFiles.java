@@ -12,11 +12,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IOUtils;
@@ -28,6 +34,9 @@ import org.apache.lucene.util.IOUtils;
  */
 final class GroupFiles implements AutoCloseable {
     private static final String CHECKPOINT = "checkpoint";
+
+    /** A large shard is read through for its checksums, and a new one mostly waits for its syncs. */
+    private static final int OPENED_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
     /** The group's state after one entry. The numbers show up a shard whose files have gone missing. */
     record Checkpoint(
@@ -54,6 +63,7 @@ final class GroupFiles implements AutoCloseable {
         }
     }
 
+    /** Thread-safe. */
     interface Opener {
         Shard open(Path folder, int shard) throws IOException;
     }
@@ -82,12 +92,38 @@ final class GroupFiles implements AutoCloseable {
     private void open(GroupInfo group, Opener opener) throws IOException {
         Files.createDirectories(folder);
         checkpoint = Checkpoint.readIn(folder).orElseGet(() -> Checkpoint.empty(group));
-        for (int i = 0; i < group.shardCount(); i++) {
-            Path shardFolder = Files.createDirectories(folder.resolve(nameOf(i)));
-            shards.add(opener.open(shardFolder, firstShard + i));
+        openSideBySide(group.shardCount(), opener);
+        for (int i = 0; i < shards.size(); i++) {
             if (shards.get(i).maxSeqNo() < checkpoint.seqNos()[i]) {
-                throw new CorruptReplicaException(shardFolder + " lacks writes that it had committed", null);
+                throw new CorruptReplicaException(
+                        folder.resolve(nameOf(i)) + " lacks writes that it had committed", null);
             }
+        }
+    }
+
+    /** After a failure no more is begun. Whatever has opened is then among the shards, to be closed. */
+    private void openSideBySide(int count, Opener opener) throws IOException {
+        Shard[] opened = new Shard[count];
+        AtomicInteger next = new AtomicInteger();
+        AtomicReference<Throwable> failure = new AtomicReference<>();
+        Runnable share = () -> {
+            try {
+                for (int i; failure.get() == null && (i = next.getAndIncrement()) < count; ) {
+                    opened[i] = opener.open(Files.createDirectories(folder.resolve(nameOf(i))), firstShard + i);
+                }
+            } catch (IOException | RuntimeException | Error e) {
+                failure.compareAndSet(null, e);
+            }
+        };
+        List<CompletableFuture<Void>> helpers = IntStream.range(1, Math.min(count, OPENED_AT_ONCE))
+                .mapToObj(_ -> CompletableFuture.runAsync(
+                        share, Thread.ofPlatform().name("shard-open").daemon()::start))
+                .toList();
+        share.run();
+        helpers.forEach(CompletableFuture::join);
+        Arrays.stream(opened).filter(Objects::nonNull).forEach(shards::add);
+        if (failure.get() != null) {
+            throw IOUtils.rethrowAlways(failure.get());
         }
     }
 

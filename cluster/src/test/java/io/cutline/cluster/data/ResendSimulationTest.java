@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -107,7 +108,7 @@ class ResendSimulationTest {
         private final ModelLog<Logged> log;
         private final Documents documents;
         private final List<Documents> crowd;
-        private final Map<String, Map<Integer, ListShard>> shards = new HashMap<>();
+        private final Map<String, Map<Integer, ListShard>> shards = new ConcurrentHashMap<>();
         private final Map<String, GroupMachine> machines = new HashMap<>();
         private final Map<String, CompletableFuture<WriteResult>> answers = new LinkedHashMap<>();
         private final List<CompletableFuture<Lookup>> readsOfAcknowledged = new ArrayList<>();
@@ -270,7 +271,7 @@ class ResendSimulationTest {
                 GroupMachine machine = new GroupMachine(
                         data,
                         group,
-                        (_, shard) -> shards.computeIfAbsent(name, _ -> new HashMap<>())
+                        (_, shard) -> shards.computeIfAbsent(name, _ -> new ConcurrentHashMap<>())
                                 .computeIfAbsent(shard, _ -> new ListShard())
                                 .reopen(),
                         timeline,
