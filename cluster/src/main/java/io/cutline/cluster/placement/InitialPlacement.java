@@ -22,6 +22,12 @@ public final class InitialPlacement {
     /** With fewer sets than this, the nodes that are left over are too large a part of the cluster to leave idle. */
     private static final int MANY_SETS = 4;
 
+    /** An index with no more shards than this for each set is taken to be one of the cluster's smaller ones. */
+    private static final int FEW_SHARDS_PER_SET = 32;
+
+    /** Groups never split, so this is also how far such an index can spread when the cluster grows. */
+    private static final int FEW_GROUPS_PER_SET = 2;
+
     private InitialPlacement() {}
 
     /** How many voters the metadata should have among so many nodes. Two are safer than one against a lost disk. */
@@ -62,7 +68,8 @@ public final class InitialPlacement {
 
     /**
      * A new index is empty and may grow to any size, so it gets enough groups to use every node. That is one for each node, unless
-     * the nodes have too few cores to apply so many logs at once: each further group then only adds entries and messages.
+     * the nodes have too few cores to apply so many logs at once: each further group then only adds entries and messages. For the same
+     * reason an index of few shards gets fewer, once the cluster has several sets.
      */
     private static int autoGroups(ClusterState state, IndexSettings settings) {
         List<String> takers = dataTakers(state);
@@ -76,6 +83,9 @@ public final class InitialPlacement {
         int count = sets >= MANY_SETS && cores < width
                 ? sets * Math.max(cores, Math.ceilDiv(fewest, sets))
                 : Math.max(takers.size(), fewest);
+        if (sets > 1 && settings.shards() <= sets * FEW_SHARDS_PER_SET) {
+            count = Math.min(count, sets * FEW_GROUPS_PER_SET);
+        }
         return Math.min(count, settings.shards());
     }
 

@@ -29,7 +29,7 @@ class RoomForGroupsTest {
         "15, 256, 100000, 262144, 100000, 512",
         "15, 2048, 4000, 262144, 100000, 200",
         "15, 2048, 100000, 65530, 100000, 1638",
-        "15, 2048, 100000, 262144, 2048, 512"
+        "15, 2048, 100000, 262144, 3072, 512"
     })
     void whatANodeHasLeastOfDecides(int cores, long heapMegabytes, int threads, int maps, int files, int groups) {
         assertThat(new GroupRoom(cores, heapMegabytes << 20, threads, maps, files).mostGroups())

@@ -94,8 +94,19 @@ class PlacementPlannerTest {
 
     @ParameterizedTest
     @CsvSource({
-        "6, 4, 480, 6", "6, 1, 480, 6", "3, 8, 480, 5", "6, 4, 4, 4", "30, 16, 30, 30",
-        "64, 1, 480, 21", "64, 2, 480, 42", "64, 1, 8, 8", "12, 1, 480, 8", "1000, 1, 480, 333"
+        "6, 4, 480, 6",
+        "6, 1, 480, 6",
+        "3, 8, 480, 5",
+        "6, 4, 4, 4",
+        "30, 16, 30, 20",
+        "30, 16, 480, 30",
+        "6, 4, 64, 4",
+        "5, 4, 8, 5",
+        "64, 1, 480, 21",
+        "64, 2, 480, 42",
+        "64, 1, 8, 8",
+        "12, 1, 480, 8",
+        "1000, 1, 480, 333"
     })
     void autoUsesEveryNodeButGivesNoneMoreGroupsThanItCanRun(int nodes, int cores, int shards, int groups) {
         World world = new World(new SplittableRandom(seed), 0);
