@@ -9,11 +9,13 @@ import io.cutline.core.wire.Added;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Which rows and columns a scan wants.
  *
- * @param columns what {@code filter}, {@code terms} and {@code output} refer to, by position. A field that a document lacks is NULL
+ * @param columns what {@code filter}, {@code terms} and {@code output} refer to, by position. A field that a document lacks is NULL.
+ *     They say {@linkplain Column#nestingOf whose rows} are wanted
  * @param filter rows for which this is true. None of its conjuncts has more {@linkplain #termsIn terms} than the index's
  *     {@code max_terms_count}
  * @param terms and whose values are in every one of these lists
@@ -89,6 +91,18 @@ public record ScanSpec(
 
     public ScanSpec withBloomPredicates(List<BloomPredicate> others) {
         return new ScanSpec(columns, filter, terms, others, output, since, share);
+    }
+
+    /** With this column at the end of its output. */
+    public ScanSpec alsoGiving(Column column) {
+        return new ScanSpec(
+                Stream.concat(columns.stream(), Stream.of(column)).toList(),
+                filter,
+                terms,
+                bloomPredicates,
+                Stream.concat(output.stream(), Stream.of(columns.size())).toList(),
+                since,
+                share);
     }
 
     /** A sequence number for each shard of the index. */

@@ -81,4 +81,9 @@ public interface Scanner {
 
     /** About how many rows match, from a sample that costs far less than the scan. */
     long estimate(List<ShardReader> readers);
+
+    /** About how many rows the scanned table has for each document. */
+    default double rowsPerDocument(List<ShardReader> readers) {
+        return 1;
+    }
 }

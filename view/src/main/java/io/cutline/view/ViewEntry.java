@@ -96,7 +96,7 @@ final class ViewEntry {
             for (IndexInfo index : repeat.query().indices().values()) {
                 numbers.put(
                         new Fragment.Target(index), Numbers.of(repeat.query().cut(), index));
-                owner.changefeed(index).noteAsker(this);
+                owner.changefeed(index, List.of()).noteAsker(this);
             }
             if (closed || reply.isDone()) {
                 return new ViewRequest.Declined("it was not asked in time");
@@ -223,7 +223,7 @@ final class ViewEntry {
     /** Whether just going through so many writes should cost more than this many ordinary runs. */
     private boolean isDearer(long writes, ViewRequest repeat, double runs) {
         int sharers = repeat.query().indices().values().stream()
-                .mapToInt(index -> owner.changefeed(index).askers())
+                .mapToInt(index -> owner.changefeed(index, List.of()).askers())
                 .min()
                 .orElse(1);
         long cost = writes * (ViewCosts.PER_CHANGE + ViewCosts.PER_CHANGE_FETCHED / Math.max(1, sharers));

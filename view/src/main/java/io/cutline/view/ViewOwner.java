@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BinaryOperator;
 
 /** The answers that this node keeps, and the changefeeds that they follow. Thread-safe. */
 final class ViewOwner {
@@ -48,7 +50,11 @@ final class ViewOwner {
     final Semaphore builds;
     private final Memory changefeedMemory;
     private final Map<ByteBuffer, ViewEntry> entries = new ConcurrentHashMap<>();
-    private final Map<Fragment.Target, Changefeed> changefeeds = new ConcurrentHashMap<>();
+    private final Map<Followed, Changefeed> changefeeds = new ConcurrentHashMap<>();
+
+    /** One of an index's tables. */
+    private record Followed(Fragment.Target index, List<String> nesting) {}
+
     private final Map<Execution.Reuse, Counter> answers = new EnumMap<>(Execution.Reuse.class);
 
     ViewOwner(QueryEngine engine, Scheduler clock, ViewSettings settings, MeterRegistry meters) {
@@ -117,9 +123,10 @@ final class ViewOwner {
                 .increment();
     }
 
-    Changefeed changefeed(IndexInfo index) {
+    Changefeed changefeed(IndexInfo index, List<String> nesting) {
         return changefeeds.computeIfAbsent(
-                new Fragment.Target(index), _ -> new Changefeed(clock, this::hasRoomForChangefeeds));
+                new Followed(new Fragment.Target(index), nesting),
+                _ -> new Changefeed(clock, this::hasRoomForChangefeeds));
     }
 
     /** What is left is for patching the answers that there are, and for their growth. */
@@ -164,14 +171,18 @@ final class ViewOwner {
                             .computeIfAbsent(index, _ -> new ArrayList<>())
                             .add(numbers));
         }
+        Map<Fragment.Target, Numbers> oldest = new HashMap<>();
+        changefeeds.forEach((table, changefeed) -> changefeed
+                .trimFor(followers.getOrDefault(table.index(), List.of()))
+                .ifPresent(numbers -> oldest.merge(
+                        table.index(), numbers, BinaryOperator.minBy(Comparator.comparingLong(Numbers::writes)))));
         Map<UUID, Cut.Numbers> needed = new HashMap<>();
-        changefeeds.forEach((index, changefeed) -> changefeed
-                .trimFor(followers.getOrDefault(index, List.of()))
-                .ifPresent(oldest -> needed.put(index.index(), new Cut.Numbers(index.epoch(), oldest.seqNos()))));
+        oldest.forEach((index, numbers) -> needed.put(index.index(), new Cut.Numbers(index.epoch(), numbers.seqNos())));
         changefeeds
                 .entrySet()
-                .removeIf(changefeed -> !followers.containsKey(changefeed.getKey())
-                        && changefeed.getValue().askers() == 0);
+                .removeIf(
+                        changefeed -> !followers.containsKey(changefeed.getKey().index())
+                                && changefeed.getValue().askers() == 0);
         changefeedMemory.tryKeep(changefeedBytes());
         return needed;
     }

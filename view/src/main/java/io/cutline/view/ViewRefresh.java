@@ -93,7 +93,7 @@ final class ViewRefresh implements Pass, AutoCloseable {
     @Override
     public List<Changes> changes(String name, List<Column> columns) {
         IndexInfo index = query.indices().get(name);
-        List<Changes> pieces = owner.changefeed(index)
+        List<Changes> pieces = owner.changefeed(index, Column.nestingOf(columns))
                 .between(
                         old.get(new Fragment.Target(index)),
                         Numbers.of(query.cut(), index),

@@ -31,6 +31,7 @@ class RepeatedQueriesTest {
                         .count();
                 System.out.printf("%d of %d queries are patched%n", patched, queries.size());
                 assertThat(patched).isGreaterThan(queries.size() / 5);
+                LineItemsTest.run(seed, Layout.ORDINARY, twins, 3);
             }
         }
     }

@@ -28,6 +28,7 @@ class StrainedTest {
                     reports.append(explain(some, twins));
                     some.forEach(query -> reports.append(twins.overHttp(query)));
                 }
+                LineItemsTest.run(seed, Layout.ORDINARY, twins, 1);
             }
             for (String sign : (signsOfStrain + ";in a filter of").split(";", -1)) {
                 long count = Pattern.compile(sign).matcher(reports).results().count();

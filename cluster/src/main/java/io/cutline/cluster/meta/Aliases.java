@@ -5,6 +5,7 @@ import io.cutline.net.state.AliasChange;
 import io.cutline.net.state.AliasWrites;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.TableName;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +26,7 @@ final class Aliases {
         for (String index : changes.stream().map(AliasChange::index).distinct().toList()) {
             check(next, next.requireIndex(index));
         }
-        return next.equals(state) ? state : noteChanged(next, aliases);
+        return next.equals(state) ? state : noteChanged(TableName.requireDistinct(next), aliases);
     }
 
     /** {@code state} already holds {@code index}. */

@@ -20,6 +20,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexTemplate;
 import io.cutline.net.state.LastServed;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,7 @@ public sealed interface Command {
             IndexRules.checkFields(index.mapping());
             IndexRules.checkRoom(next, index);
             Aliases.check(next, index);
+            TableName.requireDistinct(next);
             return Aliases.noteChanged(next, index.aliases().keySet());
         }
     }
@@ -138,7 +140,7 @@ public sealed interface Command {
             IndexRules.checkFields(new Mapping(fields));
             Mapping mapping = revisedPast(groupsRevision, old.mapping()).with(new Mapping(fields, dynamic, meta, 0, 0));
             IndexRules.checkFields(mapping);
-            return state.withIndex(old.withMapping(mapping));
+            return TableName.requireDistinct(state.withIndex(old.withMapping(mapping)));
         }
     }
 

@@ -34,5 +34,14 @@ public enum FieldOption {
     SCALING_FACTOR,
     /** Beside {@link #COERCE}, where the mapping itself says {@code "coerce": true}: the value may change, as 19.99 does to 19. */
     @Tag(8)
-    COERCE_WITH_LOSS
+    COERCE_WITH_LOSS,
+    /** It is a field of each element of a nested field: see {@link Mapping.Field#nesting}. */
+    @Tag(9)
+    NESTING,
+    /**
+     * A number with a {@linkplain Mapping.Field#scale scale} is judged and rounded by its digits, and not as a double. A field that was mapped
+     * before this option existed lacks it, as with {@link #COERCE}.
+     */
+    @Tag(10)
+    DECIMAL
 }

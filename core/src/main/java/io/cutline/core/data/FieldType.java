@@ -41,7 +41,10 @@ public enum FieldType {
     @Tag(15)
     WILDCARD(Type.TEXT),
     @Tag(16)
-    MATCH_ONLY_TEXT(Type.TEXT);
+    MATCH_ONLY_TEXT(Type.TEXT),
+    /** Objects, each a row of a {@link Table} of their own. Its value is their number, and no query names it. */
+    @Tag(17)
+    NESTED(Type.INTEGER);
 
     private final Type sqlType;
 

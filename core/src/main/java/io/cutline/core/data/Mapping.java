@@ -3,6 +3,8 @@ package io.cutline.core.data;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,13 +12,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * The fields of an index, in the order declared, and whatever else decides what a write does. It travels in each group's log,
- * so that every replica applies each write by the same one. Nested fields have dotted names.
+ * so that every replica applies each write by the same one. The fields of an object have dotted names.
  *
  * <p>Fields are only ever appended, so a field's position is stable, and of two mappings in one log one {@link #isNewerThan} the
  * other. That does not hold between the metadata's and a group's, since an accepted loss can make the metadata forget changes.
@@ -74,10 +77,61 @@ public record Mapping(
             return has(FieldOption.SUB_FIELD) ? name.substring(0, name.lastIndexOf('.')) : name;
         }
 
+        /** The names of the nested fields that it lies in, the outermost first. */
+        public List<String> nesting() {
+            return has(FieldOption.NESTING)
+                    ? options.get(FieldOption.NESTING).lines().toList()
+                    : List.of();
+        }
+
+        public Field within(List<String> nesting) {
+            if (nesting.isEmpty()) {
+                return this;
+            }
+            Map<FieldOption, String> more = new TreeMap<>(options);
+            more.put(FieldOption.NESTING, String.join("\n", nesting));
+            return new Field(name, type, more);
+        }
+
+        /** For a nested field, the {@link #nesting} of its elements' fields. */
+        public List<String> nestingInside() {
+            return Stream.concat(nesting().stream(), Stream.of(name)).toList();
+        }
+
+        /** Present for a {@code scaled_float} whose factor is ten to this power. Its values are then whole numbers of that unit. */
+        public OptionalInt scale() {
+            if (type != FieldType.SCALED_FLOAT || !has(FieldOption.SCALING_FACTOR)) {
+                return OptionalInt.empty();
+            }
+            BigDecimal factor = new BigDecimal(options.get(FieldOption.SCALING_FACTOR)).stripTrailingZeros();
+            return factor.unscaledValue().equals(BigInteger.ONE) && Math.abs(factor.scale()) <= Decimals.MAX_SCALE
+                    ? OptionalInt.of(-factor.scale())
+                    : OptionalInt.empty();
+        }
+
+        /** Of one value, as a shard keeps it. */
+        public Type storedType() {
+            return scale().isPresent() ? Type.BIGINT : type.sqlType();
+        }
+
+        /** As a query sees it. That differs from the type of its {@link #column} only if it has a {@link #scale}. */
+        public Type sqlType() {
+            return orArray(scale().isPresent() ? Type.NUMERIC : type.sqlType());
+        }
+
+        private Type orArray(Type one) {
+            return has(FieldOption.ARRAY) ? one.array() : one;
+        }
+
         public Column column() {
-            Type sqlType = has(FieldOption.ARRAY) ? type.sqlType().array() : type.sqlType();
+            Type sqlType = orArray(storedType());
             boolean plain = options.isEmpty() && type == FieldType.plain(sqlType, type.isFullText());
-            return new Column(name, sqlType, type.isFullText(), plain ? Optional.empty() : Optional.of(this));
+            return new Column(
+                    name, sqlType, type.isFullText(), plain ? Optional.empty() : Optional.of(this), nesting());
+        }
+
+        public String nameInTable() {
+            return Table.nameOf(column());
         }
 
         /** The field whose {@link #column} this is. */
@@ -91,7 +145,10 @@ public record Mapping(
         }
 
         private boolean isAbove(Field other) {
-            return other.name.startsWith(name + ".") && !other.path().equals(name);
+            return other.name.startsWith(name + ".")
+                    && !(type == FieldType.NESTED
+                            ? other.nesting().contains(name)
+                            : other.path().equals(name));
         }
     }
 
@@ -106,6 +163,34 @@ public record Mapping(
 
     public Optional<Field> field(String name) {
         return fields.stream().filter(field -> field.name().equals(name)).findFirst();
+    }
+
+    /** Those that are columns of the index's own table: neither nested nor in a nested field. */
+    public List<Field> documentFields() {
+        return new Table(this, List.of()).fields();
+    }
+
+    /** That of the documents, and then the nested ones. */
+    public List<Table> tables() {
+        return Stream.concat(Stream.of(new Table(this, List.of())), nestedTables().stream())
+                .toList();
+    }
+
+    public List<Table> nestedTables() {
+        return fields.stream()
+                .filter(field -> field.type() == FieldType.NESTED)
+                .map(field -> new Table(this, field.nestingInside()))
+                .toList();
+    }
+
+    /** The nested fields that a field of this name would lie in, the outermost first. */
+    public List<String> nestingAt(String name) {
+        return fields.stream()
+                .filter(field -> field.type() == FieldType.NESTED && name.startsWith(field.name() + "."))
+                .map(Field::name)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Of two mappings of one index. */
@@ -171,7 +256,7 @@ public record Mapping(
 
     private Mapping checkObjects() {
         for (Field field : fields) {
-            if (hasObjectAt(field.name())) {
+            if (field.type() != FieldType.NESTED && hasObjectAt(field.name())) {
                 throw ErrorCode.BAD_REQUEST.error("[", field.name(), "] is the name of both a value and an object");
             }
         }

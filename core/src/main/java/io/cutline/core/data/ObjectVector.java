@@ -7,11 +7,12 @@ import java.util.Collection;
 /**
  * Text, numerics, intervals, reals, JSON and arrays. A NULL row holds null.
  *
- * <p>Keywords may be held as {@link CodedText}. Whoever has no use for the codes asks for the {@link #values}, which are then spelled out.
+ * <p>Keywords may be held as {@link CodedText}, and numerics as {@link Decimals}. Whoever has no use for those asks for the {@link #values}, which are then spelled out.
  */
 public final class ObjectVector implements Vector {
     private final Type type;
     private final CodedText coded;
+    private final Decimals decimals;
 
     /** Taken once, since the dictionary may grow between a charge and its release. */
     private final long codedBytes;
@@ -22,13 +23,22 @@ public final class ObjectVector implements Vector {
     public ObjectVector(Type type, Object[] values) {
         this.type = type;
         this.coded = null;
+        decimals = null;
         codedBytes = 0;
         this.values = values;
+    }
+
+    public ObjectVector(Decimals decimals) {
+        type = Type.NUMERIC;
+        coded = null;
+        this.decimals = decimals;
+        codedBytes = 0;
     }
 
     public ObjectVector(CodedText coded) {
         this.type = Type.TEXT;
         this.coded = coded;
+        decimals = null;
         codedBytes = coded.sizeInBytes();
     }
 
@@ -44,6 +54,11 @@ public final class ObjectVector implements Vector {
         return vector instanceof ObjectVector objects ? objects.coded : null;
     }
 
+    /** Null unless the vector is held so. */
+    public static Decimals decimalsOf(Vector vector) {
+        return vector instanceof ObjectVector objects ? objects.decimals : null;
+    }
+
     /** The same values, held as objects, and counted so. For whoever keeps many rows and reads them often. */
     public static Vector spelled(Vector vector) {
         return codesOf(vector) == null ? vector : new ObjectVector(Type.TEXT, ((ObjectVector) vector).values());
@@ -57,7 +72,7 @@ public final class ObjectVector implements Vector {
     public Object[] values() {
         Object[] known = values;
         if (known == null) {
-            known = coded.spell();
+            known = coded != null ? coded.spell() : decimals.boxed();
             values = known;
         }
         return known;
@@ -65,24 +80,31 @@ public final class ObjectVector implements Vector {
 
     @Override
     public int size() {
-        return coded != null ? coded.codes().length : values.length;
+        return coded != null
+                ? coded.codes().length
+                : decimals != null ? decimals.units().size() : values.length;
     }
 
     @Override
     public boolean isNull(int row) {
+        if (decimals != null) {
+            return decimals.units().isNull(row);
+        }
         return coded != null ? coded.codes()[row] == TextDictionary.NONE : values[row] == null;
     }
 
     @Override
     public Object get(int row) {
         Object[] known = values;
-        return known != null ? known[row] : coded.get(row);
+        return known != null ? known[row] : coded != null ? coded.get(row) : decimals.get(row);
     }
 
     @Override
     public ObjectVector gather(int[] rows, int count) {
         if (coded != null) {
             return new ObjectVector(coded.gather(rows, count));
+        } else if (decimals != null) {
+            return new ObjectVector(new Decimals(decimals.units().gather(rows, count), decimals.scale()));
         }
         Object[] all = values;
         Object[] picked = new Object[count];
@@ -103,6 +125,9 @@ public final class ObjectVector implements Vector {
     public long sizeInBytes() {
         if (coded != null) {
             return codedBytes;
+        } else if (decimals != null) {
+            // They may yet be boxed.
+            return 64 + (52L + Decimals.MAX_SCALE) * size();
         }
         Object[] all = values;
         long bytes = 64 + 52L * all.length;

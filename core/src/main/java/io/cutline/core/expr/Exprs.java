@@ -8,6 +8,7 @@ import io.cutline.core.wire.Tags;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -27,6 +28,22 @@ public final class Exprs {
 
     public static Expr not(Expr condition) {
         return call(Op.NOT, Type.BOOLEAN, condition);
+    }
+
+    /** See {@link Op#DECIMAL}. */
+    public static Expr decimal(Expr units, int scale) {
+        return call(
+                Op.DECIMAL,
+                units.type().isArray() ? Type.NUMERIC_ARRAY : Type.NUMERIC,
+                units,
+                new Expr.Literal(Type.INTEGER, (long) scale));
+    }
+
+    /** Present for a call of {@link Op#DECIMAL} on a single number. */
+    public static OptionalInt scaleOf(Expr expr) {
+        return expr instanceof Expr.Call call && call.op() == Op.DECIMAL && call.type() == Type.NUMERIC
+                ? OptionalInt.of(Math.toIntExact((Long) ((Expr.Literal) call.arg(1)).value()))
+                : OptionalInt.empty();
     }
 
     /** An expression that fails in this way on any row that reaches it. */
@@ -174,6 +191,7 @@ public final class Exprs {
                     LEAST,
                     CONCAT,
                     CONCAT_WS -> false;
+            case ANY_ELEMENT, EACH -> false;
             case ARRAY, ANY, ARRAY_CAT, ARRAY_REMOVE, ARRAY_POSITION, ARRAY_TO_STRING, STRING_TO_ARRAY, STRING_AGG ->
                 false;
             default -> true;
@@ -196,7 +214,7 @@ public final class Exprs {
                 call.arg(1) instanceof Expr.Literal pattern
                         && !(pattern.value() instanceof String text && text.endsWith("\\"));
             case NOT, MATCH, NOW, LENGTH, OCTET_LENGTH, LOWER, UPPER, LEFT, RIGHT, STRPOS, STARTS_WITH -> true;
-            case BTRIM, LTRIM, RTRIM, SIGN, CEIL, FLOOR, BIT_AND, BIT_OR -> true;
+            case DECIMAL, BTRIM, LTRIM, RTRIM, SIGN, CEIL, FLOOR, BIT_AND, BIT_OR -> true;
             default -> call.op().isComparison() || !isStrict(call.op());
         };
     }

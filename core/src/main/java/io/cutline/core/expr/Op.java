@@ -262,6 +262,17 @@ public enum Op {
     /** Each element that is not NULL, once. Only the planner calls it. */
     @Tag(500)
     ARRAY_DISTINCT,
+    /**
+     * Whether a condition is true at some place of an array, and never NULL. Within the condition, {@link #EACH} stands for the value at
+     * that place of an array that is as long. Only the planner calls them.
+     */
+    @Tag(510)
+    ANY_ELEMENT,
+    @Tag(511)
+    EACH,
+    /** The numeric of which a whole number, or each in an array, counts the units. The second argument is a literal: its scale. */
+    @Tag(512)
+    DECIMAL,
 
     // What these aggregates make of a group's values, which array_agg has gathered in order. Any NULLs come last.
     /** The values, then either one delimiter or an array of them. */

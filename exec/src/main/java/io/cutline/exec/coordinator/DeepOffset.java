@@ -131,7 +131,9 @@ final class DeepOffset {
 
     /** The key at each of two rising ranks among every so many rows, unless it is NULL or there are too few. */
     private Map<Long, Expr> sample(long stride, List<Long> ranks, Scans scans, Context context) {
-        List<Column> columns = Lists.concat(scan.spec().columns(), List.of(Column.SEQ_NO));
+        List<Column> columns = Lists.concat(
+                scan.spec().columns(),
+                List.of(Column.SEQ_NO.in(Column.nestingOf(scan.spec().columns()))));
         Expr phase = Exprs.call(
                 Op.MODULO,
                 Type.BIGINT,

@@ -1,5 +1,7 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Table;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
 import io.cutline.exec.Engine;
@@ -141,7 +143,12 @@ final class Explanation {
                         ", about %,.0f of %,.0f documents pass the filter",
                         Math.min(guess.rows(), guess.documents()), guess.documents()))
                 .orElse("");
-        lines.add(format("%sScan %s (%d shards%s)", indent, scan.index(), settings.shards(), estimate));
+        lines.add(format(
+                "%sScan %s (%d shards%s)",
+                indent,
+                Table.nameOf(scan.index(), Column.nestingOf(scan.spec().columns())),
+                settings.shards(),
+                estimate));
         if (scan.extent().orElse(null) instanceof Pipeline.Shards(int from, int to)) {
             lines.add(format("%s  Only shards %d to %d", indent, from, to - 1));
         }

@@ -94,7 +94,7 @@ final class NumberedKeys {
     }
 
     private static boolean isKeyword(Column column) {
-        return column.type() == Type.TEXT && !column.fullText() && !Column.HIDDEN.contains(column);
+        return column.type() == Type.TEXT && !column.fullText() && !Column.HIDDEN.contains(column.in(List.of()));
     }
 
     private static double documents(Pipeline.Scan scan) {

@@ -20,6 +20,7 @@ import io.cutline.plan.physical.ColumnStatistics;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -84,7 +85,10 @@ final class SampleCache {
         if (!spec.bloomPredicates().isEmpty() || spec.since().isPresent()) {
             return shard.sample(spec);
         }
-        List<Integer> read = Exprs.columns(spec.filter()).stream().boxed().toList();
+        BitSet tested = Exprs.columns(spec.filter());
+        // Only a column tells a nested table from that of its documents.
+        boolean needsOne = tested.isEmpty() && !Column.nestingOf(spec.columns()).isEmpty();
+        List<Integer> read = needsOne ? List.of(0) : tested.stream().boxed().toList();
         Key key = new Key(target, read.stream().map(spec.columns()::get).toList(), false);
         Expr filter = Exprs.remap(spec.filter(), read::indexOf);
         return switch (kept.get(key).orElse(null)) {

@@ -365,7 +365,7 @@ final class Scans implements NumberedJoin.Facts {
                 .filter(key -> {
                     Column column = spec.columns().get(key.column());
                     return column.type() == Type.TEXT
-                            && !column.equals(Column.ID)
+                            && !column.isId()
                             && ((JoinTable) tables.apply(key.table())).hasSingleKey()
                             && spec.output().contains(key.column())
                             && spec.output().stream()

@@ -41,7 +41,7 @@ final class Feed implements Scanner.Rows, Scanner.Pages {
     @Override
     public boolean accept(Batch rows) {
         context.checkpoint().run();
-        if (rows.rows() > 0) {
+        if (rows.rows() > 0 && wanted) {
             wanted = first.accept(rows);
             overPage = isOverPage(context.memory().used());
             fragment.tighten(first.bound());

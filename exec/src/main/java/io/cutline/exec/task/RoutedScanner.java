@@ -1,7 +1,6 @@
 package io.cutline.exec.task;
 
 import io.cutline.core.data.Batch;
-import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
@@ -44,7 +43,7 @@ final class RoutedScanner implements Scanner {
     /** The store's own scanner, unless the scan has a list of ids. */
     static Scanner of(ShardStore store, Fragment.Target target, ScanSpec spec) {
         for (int list = 0; list < spec.terms().size(); list++) {
-            if (spec.columns().get(spec.terms().get(list).column()).equals(Column.ID)) {
+            if (spec.columns().get(spec.terms().get(list).column()).isId()) {
                 return new RoutedScanner(store, target, spec, list);
             }
         }

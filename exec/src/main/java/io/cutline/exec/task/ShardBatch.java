@@ -111,7 +111,7 @@ record ShardBatch(List<Readers.Position> shards) {
     }
 
     Sample sample(Scanner scanner) {
-        return Sample.take(scanner, readers(), documents());
+        return Sample.take(scanner, readers(), Math.round((double) documents() * scanner.rowsPerDocument(readers())));
     }
 
     /** Leaves the context's memory charged for the rows. */

@@ -62,7 +62,8 @@ final class LoadOptions {
             split = ",",
             paramLabel = "NAME",
             showDefaultValue = Visibility.NEVER,
-            description = "More clients, which run beside the faults: transactions, cursors, versions, schema, tools.")
+            description =
+                    "More clients, which run beside the faults: transactions, cursors, versions, schema, tools, lines.")
     List<Extra> extras = new ArrayList<>();
 
     @Option(

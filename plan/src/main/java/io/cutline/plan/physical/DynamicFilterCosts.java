@@ -1,7 +1,5 @@
 package io.cutline.plan.physical;
 
-import io.cutline.core.data.Column;
-
 /** Compares the ways of sending a table's keys. */
 public final class DynamicFilterCosts {
     private DynamicFilterCosts() {}
@@ -12,7 +10,7 @@ public final class DynamicFilterCosts {
      */
     public static double rowsToBreakEven(Pipeline.Scan scan, KeyFilter key, double keys) {
         // A list of ids goes straight to its rows, while a filter would have to read every id.
-        if (scan.spec().columns().get(key.column()).equals(Column.ID)) {
+        if (scan.spec().columns().get(key.column()).isId()) {
             return 0;
         }
         double documents = scan.estimate().map(Estimate::documents).orElse(0.0);

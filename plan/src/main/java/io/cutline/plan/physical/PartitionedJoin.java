@@ -1,6 +1,5 @@
 package io.cutline.plan.physical;
 
-import io.cutline.core.data.Column;
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -147,7 +146,7 @@ public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge)
                 && partial.answer().steps().stream().allMatch(PartitionedJoin::goesByInputRow)
                 && input().keys().stream()
                         .noneMatch(key ->
-                                input().spec().columns().get(key.column()).equals(Column.ID));
+                                input().spec().columns().get(key.column()).isId());
     }
 
     /** The scan of the other side. */

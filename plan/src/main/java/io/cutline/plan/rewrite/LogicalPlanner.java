@@ -98,7 +98,7 @@ public final class LogicalPlanner {
         }
 
         private Plan planTree(Node tree) {
-            return new PredicatePushdown(sharing, copies, this).root(tree);
+            return LateDecimals.rewrite(new PredicatePushdown(sharing, copies, this).root(tree));
         }
     }
 }

@@ -235,8 +235,10 @@ final class PredicatePushdown {
     private static Planned hashJoin(Kind kind, Planned left, Planned right, List<Expr> conditions) {
         ColumnLayout both = new ColumnLayout(
                 Lists.concat(left.layout().columns(), right.layout().columns()));
+        Expr condition = byPosition(Exprs.and(conditions), both);
         return new Planned(
-                JoinKeys.join(kind, left.plan(), right.plan(), byPosition(Exprs.and(conditions), both)),
+                NestedJoins.fuse(kind, left.plan(), right.plan(), condition)
+                        .orElseGet(() -> JoinKeys.join(kind, left.plan(), right.plan(), condition)),
                 kind == Kind.SEMI || kind == Kind.ANTI ? left.layout() : both,
                 1 + Math.max(left.depth(), right.depth()));
     }

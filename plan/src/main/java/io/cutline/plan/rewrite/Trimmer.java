@@ -1,5 +1,7 @@
 package io.cutline.plan.rewrite;
 
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Table;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
@@ -108,9 +110,12 @@ final class Trimmer {
                 List<Integer> read =
                         plus(wanted, List.of(scan.filter())).stream().distinct().toList();
                 Expr filter = Exprs.remap(scan.filter(), positionsOf(read)::get);
-                yield new Trimmed(
-                        new Plan.Scan(scan.index(), Lists.map(read, scan.columns()::get), filter, first(wanted.size())),
-                        wanted);
+                List<String> nesting = Column.nestingOf(scan.columns());
+                // Only a column tells a nested table from that of its documents.
+                List<Column> kept = read.isEmpty() && !nesting.isEmpty()
+                        ? List.of(Table.position(nesting))
+                        : Lists.map(read, scan.columns()::get);
+                yield new Trimmed(new Plan.Scan(scan.index(), kept, filter, first(wanted.size())), wanted);
             }
             case Plan.Values values ->
                 new Trimmed(

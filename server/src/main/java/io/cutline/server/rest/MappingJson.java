@@ -8,6 +8,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Table;
 import io.cutline.server.http.Json;
 import io.cutline.shard.document.DocumentParser;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A mapping as JSON, where objects nest and a {@link Mapping} has dotted names. An option is honoured, or accepted and dropped
@@ -48,17 +50,19 @@ final class MappingJson {
             "skip_list");
 
     /** Options that may be given only with a value that describes what happens anyway. */
-    private static final Map<String, List<String>> AS_IT_IS = Map.of(
-            "analyzer", List.of("\"standard\"", "\"default\""),
-            "search_analyzer", List.of("\"standard\"", "\"default\""),
-            "search_quote_analyzer", List.of("\"standard\"", "\"default\""),
-            "normalizer", List.of("null"),
-            "copy_to", List.of("[]"),
-            "date_detection", List.of("true"),
-            "numeric_detection", List.of("false"),
-            "dynamic_templates", List.of("[]"),
-            "_source", List.of("{}", "{\"enabled\":true}"),
-            "_routing", List.of("{}", "{\"required\":false}"));
+    private static final Map<String, List<String>> AS_IT_IS = Map.ofEntries(
+            Map.entry("analyzer", List.of("\"standard\"", "\"default\"")),
+            Map.entry("search_analyzer", List.of("\"standard\"", "\"default\"")),
+            Map.entry("search_quote_analyzer", List.of("\"standard\"", "\"default\"")),
+            Map.entry("normalizer", List.of("null")),
+            Map.entry("copy_to", List.of("[]")),
+            Map.entry("include_in_parent", List.of("false")),
+            Map.entry("include_in_root", List.of("false")),
+            Map.entry("date_detection", List.of("true")),
+            Map.entry("numeric_detection", List.of("false")),
+            Map.entry("dynamic_templates", List.of("[]")),
+            Map.entry("_source", List.of("{}", "{\"enabled\":true}")),
+            Map.entry("_routing", List.of("{}", "{\"required\":false}")));
 
     private static final String USUAL_FORMAT = "strict_date_optional_time||epoch_millis";
 
@@ -80,8 +84,13 @@ final class MappingJson {
         }
         MappingJson parsed = new MappingJson(existing);
         parsed.addObject(Mapping.ROOT, root);
+        Mapping both = new Mapping(Stream.concat(existing.fields().stream(), parsed.fields.stream())
+                .toList());
+        List<Mapping.Field> fields = parsed.fields.stream()
+                .map(field -> Table.checked(field.within(both.nestingAt(field.path()))))
+                .toList();
         // No shard may ever be given a field that it cannot read.
-        return new DocumentParser(new Mapping(parsed.fields, parsed.dynamic, meta, 0, 0)).mapping();
+        return new DocumentParser(new Mapping(fields, parsed.dynamic, meta, 0, 0)).mapping();
     }
 
     private void addObject(String path, ObjectNode object) {
@@ -103,7 +112,11 @@ final class MappingJson {
             ObjectNode definition = Json.asObject(property.getValue(), "field [" + name + "]");
             boolean looksLikeObject =
                     definition.has("properties") || definition.has("dynamic") || definition.has("enabled");
-            if (definition.path("type").asText(looksLikeObject ? "object" : "").equals("object")) {
+            String type = definition.path("type").asText(looksLikeObject ? "object" : "");
+            if (type.equals("nested") && (!definition.has("enabled") || flag(definition, "enabled", name))) {
+                fields.add(new Mapping.Field(name, FieldType.NESTED));
+            }
+            if (type.equals("object") || type.equals("nested")) {
                 addObject(name, definition.without("type"));
             } else {
                 addField(name, definition, Map.of());
@@ -117,6 +130,9 @@ final class MappingJson {
     /** @param inherited what a sub-field has from its parent */
     private void addField(String name, ObjectNode definition, Map<FieldOption, String> inherited) {
         FieldType type = type(name, definition.path("type").asText());
+        if (type == FieldType.NESTED) {
+            throw refusal("type", "nested", name);
+        }
         Map<FieldOption, String> options = new EnumMap<>(FieldOption.class);
         options.putAll(inherited);
         for (FieldOption option : List.of(FieldOption.COERCE, FieldOption.COERCE_WITH_LOSS)) {
@@ -128,6 +144,13 @@ final class MappingJson {
         if (type == FieldType.SCALED_FLOAT && !options.containsKey(FieldOption.SCALING_FACTOR)) {
             throw ErrorCode.BAD_DOCUMENT.error("field [", name, "] needs a scaling_factor");
         }
+        boolean isDecimal = new Mapping.Field(name, type, options).scale().isPresent();
+        set(
+                options,
+                FieldOption.DECIMAL,
+                existing.field(name)
+                        .map(known -> known.has(FieldOption.DECIMAL))
+                        .orElse(isDecimal));
         fields.add(new Mapping.Field(name, type, options));
         Map<FieldOption, String> passedOn = new EnumMap<>(Map.of(FieldOption.SUB_FIELD, ""));
         set(passedOn, FieldOption.ARRAY, options.containsKey(FieldOption.ARRAY));
@@ -252,12 +275,12 @@ final class MappingJson {
     }
 
     private static void render(Mapping.Field field, ObjectNode node) {
-        if (!field.has(FieldOption.COERCE)) {
+        if (!field.has(FieldOption.COERCE) && field.type() != FieldType.NESTED) {
             node.put("coerce", false);
         }
         field.options().forEach((option, value) -> {
             switch (option) {
-                case COERCE, SUB_FIELD -> {}
+                case COERCE, SUB_FIELD, NESTING, DECIMAL -> {}
                 case COERCE_WITH_LOSS -> node.put("coerce", true);
                 case ARRAY -> node.putObject("meta").put("array", "true");
                 case IGNORE_MALFORMED -> node.put(name(option), true);

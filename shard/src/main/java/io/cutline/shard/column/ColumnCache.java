@@ -91,7 +91,7 @@ public final class ColumnCache implements Dictionaries {
      */
     public synchronized void speculate(UUID index, Mapping mapping, long firstRowsBytes) {
         if (hasRoomToSpeculate(firstRowsBytes) && askedFields(index).isEmpty()) {
-            mapping.fields().stream()
+            mapping.documentFields().stream()
                     .map(Mapping.Field::column)
                     .filter(column -> !column.fullText() && !column.type().isArray())
                     .forEach(column -> addField(new FieldName(index, column)).speculateAt(tick()));
@@ -106,7 +106,8 @@ public final class ColumnCache implements Dictionaries {
         BitSet taken = new BitSet();
         askedFields(name.index()).forEach(field -> taken.set(field.slot()));
         Dictionary dictionary = name.column().type() == Type.TEXT ? new Dictionary(dictionaryRoomBytes) : null;
-        SharedField field = new SharedField(name.column(), taken.nextClearBit(0), dictionary);
+        SharedField field =
+                new SharedField(name.column(), taken.nextClearBit(0), dictionary, other -> field(name.index(), other));
         field.askedAt(tick());
         return fields.computeIfAbsent(name, _ -> field);
     }

@@ -2,6 +2,7 @@ package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
 import java.io.IOException;
+import java.util.List;
 
 /** Rows that a column can be built from. They never change, but more may follow until it is sealed. */
 public interface ColumnSource {
@@ -15,4 +16,9 @@ public interface ColumnSource {
      * @return false if the column is text that gets no codes: it is not a keyword, or its dictionary is full
      */
     boolean load(Column column, int rows, Codes.Builder into) throws IOException;
+
+    /** The cached columns of one of the tables that its rows are, as in {@link Column#nesting}. */
+    default PartColumns columnsOf(List<String> nesting) {
+        throw new UnsupportedOperationException("these rows hold no elements");
+    }
 }

@@ -1,6 +1,8 @@
 package io.cutline.shard.column;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -9,6 +11,7 @@ public final class PartColumns {
     private final ColumnCache cache;
     private final ColumnSource source;
     private volatile CachedColumn[] bySlot = {};
+    private final List<PartColumns> adopted = new ArrayList<>();
     private boolean released;
 
     public PartColumns(ColumnCache cache, ColumnSource source) {
@@ -25,17 +28,30 @@ public final class PartColumns {
     /** Builds what scans of the index have asked for, so that none of them has to. */
     public void warm(UUID index) {
         for (SharedField field : cache.askedFields(index)) {
-            if (field.wantsPostings()) {
-                get(field).postings(source.rows());
-            } else if (!field.column().type().isArray()) {
-                get(field).codes(source.rows());
-            }
+            (field.column().isNested() ? source.columnsOf(field.column().nesting()) : this).warm(field);
+        }
+    }
+
+    private void warm(SharedField field) {
+        if (field.wantsPostings()) {
+            get(field).postings(source.rows());
+        } else if (!field.column().type().isArray()) {
+            get(field).codes(source.rows());
+        }
+    }
+
+    /** Takes the columns of its rows' elements, which leave the cache with its own. */
+    public synchronized void adopt(PartColumns elements) {
+        adopted.add(elements);
+        if (released) {
+            elements.release();
         }
     }
 
     /** The part has left the shard, so its columns leave the cache. */
     public synchronized void release() {
         released = true;
+        adopted.forEach(PartColumns::release);
         Arrays.stream(bySlot).filter(Objects::nonNull).forEach(CachedColumn::release);
     }
 

@@ -1,11 +1,13 @@
 package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
+import java.util.function.Function;
 
 /** One column of one index, across all of a node's shards. */
 public final class SharedField {
     private final Column column;
     private final int slot;
+    private final Function<Column, SharedField> siblings;
     private volatile Dictionary dictionary;
     private volatile long askedAtTick;
     private volatile boolean speculative;
@@ -14,7 +16,8 @@ public final class SharedField {
     private volatile long projectedRows;
     private volatile long servedAtTick = -1;
 
-    SharedField(Column column, int slot, Dictionary dictionary) {
+    SharedField(Column column, int slot, Dictionary dictionary, Function<Column, SharedField> siblings) {
+        this.siblings = siblings;
         this.slot = slot;
         this.column = column;
         this.dictionary = dictionary;
@@ -22,6 +25,11 @@ public final class SharedField {
 
     public Column column() {
         return column;
+    }
+
+    /** Asks for another column of its index. */
+    public SharedField sibling(Column other) {
+        return siblings.apply(other);
     }
 
     /** Whether a scan has used postings of this column, so that a new segment should have them ready. */

@@ -3,7 +3,9 @@ package io.cutline.shard.document;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.data.SqlArray;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.util.UnicodeUtil;
@@ -39,8 +41,15 @@ public final class DocumentParser {
 
     /** Gives one column's value in a stored source, whichever mapping accepted that. */
     public static Function<byte[], Object> readerOf(Column column) {
-        MappedPaths one = new MappedPaths(List.of(Mapping.Field.of(column)));
-        return source -> read(source, one, Reading.Purpose.QUERY).values()[0];
+        Mapping.Field field = Mapping.Field.of(column);
+        if (column.isGathered()) {
+            return ElementValues.readerOf(field)
+                    .andThen(values -> SqlArray.of(column.type().scalar(), values));
+        }
+        MappedPaths one = new MappedPaths(List.of(field));
+        Reading.Purpose purpose =
+                field.type() == FieldType.NESTED ? Reading.Purpose.STORE_AGAIN : Reading.Purpose.QUERY;
+        return source -> read(source, one, purpose).values()[0];
     }
 
     public Mapping mapping() {
@@ -54,6 +63,7 @@ public final class DocumentParser {
 
     /** An object that is declared, holds no field and takes no new ones is a map, whose keys may be anything. */
     Dot dotAfter(String name) {
+        MappedPaths paths = this.paths.around(name + '.');
         if (paths.valueAlong(name + '.') != null) {
             return Dot.CHARACTER;
         }
@@ -124,7 +134,7 @@ public final class DocumentParser {
      */
     public Object[] parsePatched(byte[] source, byte[] patch) {
         Reading reading = read(source, paths, Reading.Purpose.STORE_AGAIN);
-        if (!reading.misfits().isEmpty() || newFields != null) {
+        if (reading.metMisfit() || newFields != null) {
             Object[] sent = parse(patch);
             reading.misfits().forEach((position, refusal) -> {
                 if (sent[position] != null) {
@@ -135,7 +145,7 @@ public final class DocumentParser {
         return reading.values();
     }
 
-    private static Reading read(byte[] source, MappedPaths paths, Reading.Purpose purpose) {
+    static Reading read(byte[] source, MappedPaths paths, Reading.Purpose purpose) {
         if (source.length > MAX_SOURCE_BYTES) {
             throw ErrorCode.TOO_LARGE.error("document has ", source.length, " bytes, of at most ", MAX_SOURCE_BYTES);
         }

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.UnicodeUtil;
@@ -53,6 +54,7 @@ final class FieldValues {
     private final boolean ignoresMalformed;
     private final int ignoreAbove;
     private final double scalingFactor;
+    private final OptionalInt scale;
     /** Null unless the mapping names some. */
     private final DateFormats formats;
 
@@ -70,6 +72,7 @@ final class FieldValues {
         String above = field.options().get(FieldOption.IGNORE_ABOVE);
         ignoreAbove = above == null ? Integer.MAX_VALUE : Integer.parseInt(above);
         scalingFactor = Double.parseDouble(field.options().getOrDefault(FieldOption.SCALING_FACTOR, "1"));
+        scale = field.scale();
         formats =
                 field.has(FieldOption.FORMAT) ? new DateFormats(field.options().get(FieldOption.FORMAT)) : null;
         withLoss = ignoresMalformed && coerces && !mayLose ? withLoss(field) : null;
@@ -93,6 +96,10 @@ final class FieldValues {
         });
     }
 
+    String name() {
+        return field.name();
+    }
+
     String path() {
         return field.path();
     }
@@ -111,7 +118,7 @@ final class FieldValues {
 
     /** Of one value. */
     Type sqlType() {
-        return field.type().sqlType();
+        return field.storedType();
     }
 
     /** The value at the current token, or null if that counts as missing. The parser does not move. */
@@ -144,7 +151,7 @@ final class FieldValues {
 
     /** Whether {@link #read} of its one token is all that there is to a value. */
     boolean isScalar() {
-        return !isArray;
+        return !isArray && field.type() != FieldType.NESTED;
     }
 
     /**
@@ -215,10 +222,8 @@ final class FieldValues {
             case DOUBLE -> fraction(json, Double.MAX_VALUE);
             case FLOAT -> fraction(json, LARGEST_FLOAT);
             case HALF_FLOAT -> fraction(json, LARGEST_HALF_FLOAT);
-            case SCALED_FLOAT -> {
-                Double number = fraction(json, Long.MAX_VALUE / scalingFactor);
-                yield number == null ? null : (Object) (Math.round(number * scalingFactor) / scalingFactor);
-            }
+            case SCALED_FLOAT -> field.has(FieldOption.DECIMAL) ? units(json) : scaled(json);
+            case NESTED -> throw refusal("expected an object, or an array of objects");
             case BOOLEAN -> flag(json);
             case DATE -> 1000 * instant(json).toEpochMilli();
             case DATE_NANOS -> {
@@ -226,6 +231,37 @@ final class FieldValues {
                 yield 1_000_000 * instant.getEpochSecond() + instant.getNano() / 1000;
             }
         };
+    }
+
+    /** Halves are rounded away from zero, as in PostgreSQL. */
+    private Long units(JsonParser json) throws IOException {
+        if (isCoerced(json) && json.getTextLength() == 0) {
+            return null;
+        }
+        try {
+            return rounded(decimal(json, FRACTION).scaleByPowerOfTen(scale.getAsInt()), RoundingMode.HALF_UP)
+                    .longValueExact();
+        } catch (ArithmeticException _) {
+            throw refusal("out of range");
+        }
+    }
+
+    private Object scaled(JsonParser json) throws IOException {
+        Double number = fraction(json, Long.MAX_VALUE / scalingFactor);
+        if (number == null) {
+            return null;
+        }
+        long nearest = Math.round(number * scalingFactor);
+        if (scale.isEmpty()) {
+            return nearest / scalingFactor;
+        }
+        try {
+            return new BigDecimal(json.getText().strip())
+                    .scaleByPowerOfTen(scale.getAsInt())
+                    .longValueExact();
+        } catch (ArithmeticException | NumberFormatException _) {
+            return nearest;
+        }
     }
 
     private String text(String text) {
@@ -308,13 +344,17 @@ final class FieldValues {
         }
     }
 
-    /** Rounding takes time in proportion to the exponent, so only a number of a long's size is rounded. */
     private BigDecimal truncated(BigDecimal number) {
+        return mayLose ? rounded(number, RoundingMode.DOWN) : number;
+    }
+
+    /** Rounding takes time in proportion to the exponent, so only a number of a long's size is rounded. */
+    private static BigDecimal rounded(BigDecimal number, RoundingMode mode) {
         long digits = (long) number.precision() - number.scale();
-        if (!mayLose || digits > DIGITS_OF_A_LONG) {
+        if (digits > DIGITS_OF_A_LONG) {
             return number;
         }
-        return digits <= 0 ? BigDecimal.ZERO : number.setScale(0, RoundingMode.DOWN);
+        return digits < 0 ? BigDecimal.ZERO : number.setScale(0, mode);
     }
 
     /** @param spelling that a string must have, unless the value may change */

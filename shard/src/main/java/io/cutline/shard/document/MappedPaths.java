@@ -1,7 +1,9 @@
 package io.cutline.shard.document;
 
+import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,19 +21,43 @@ final class MappedPaths {
     private final NavigableMap<String, int[]> positions = new TreeMap<>();
 
     private final int mostCopies;
+    private final int[] own;
+
+    /** By the position of a nested field. Its elements' fields have positions of their own there, and no paths here. */
+    private final Map<Integer, MappedPaths> elements = new HashMap<>();
 
     MappedPaths(List<Mapping.Field> mapped) {
+        this(mapped, List.of());
+    }
+
+    private MappedPaths(List<Mapping.Field> mapped, List<String> nesting) {
         fields = mapped.stream().map(FieldValues::new).toArray(FieldValues[]::new);
         int most = 1;
         for (int position = 0; position < fields.length; position++) {
+            Mapping.Field field = mapped.get(position);
+            if (!field.nesting().equals(nesting)) {
+                continue;
+            }
+            if (field.type() == FieldType.NESTED) {
+                List<Mapping.Field> inside = mapped.stream()
+                        .filter(each -> each.nesting().contains(field.name()))
+                        .toList();
+                elements.put(position, new MappedPaths(inside, field.nestingInside()));
+            }
             int[] together = positions.merge(
-                    mapped.get(position).path() + '.',
+                    field.path() + '.',
                     new int[] {position},
                     (some, more) -> IntStream.concat(Arrays.stream(some), Arrays.stream(more))
                             .toArray());
             most = Math.max(most, together.length);
         }
         mostCopies = most;
+        own = positions.values().stream().flatMapToInt(Arrays::stream).toArray();
+    }
+
+    /** The positions of the fields that lie in no further nested field. */
+    int[] own() {
+        return own;
     }
 
     int size() {
@@ -40,6 +66,18 @@ final class MappedPaths {
 
     FieldValues field(int position) {
         return fields[position];
+    }
+
+    /** Null unless the field is nested. */
+    MappedPaths elementsOf(int position) {
+        return elements.isEmpty() ? null : elements.get(position);
+    }
+
+    /** Those of the innermost nested field that a path lies in, or else these. */
+    MappedPaths around(String path) {
+        Map.Entry<String, int[]> value = valueAlong(path);
+        MappedPaths inside = value == null || value.getKey().equals(path) ? null : elementsOf(value.getValue()[0]);
+        return inside == null ? this : inside.around(path);
     }
 
     int mostCopies() {

@@ -7,6 +7,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Table;
 import io.cutline.shard.Write;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,13 +28,15 @@ public final class NewFields {
 
     private final Mapping mapping;
     private final Set<String> values = new HashSet<>();
+    private final Set<String> nested = new HashSet<>();
 
-    /** Those, and each object that says what becomes of new fields with a dot after it. */
+    /** The values, and with a dot after it each nested field and each object that says what becomes of new fields. */
     private final NavigableSet<String> names = new TreeSet<>();
 
     NewFields(Mapping mapping) {
         this.mapping = mapping;
-        mapping.fields().forEach(field -> values.add(field.path()));
+        mapping.fields().forEach(field -> (field.type() == FieldType.NESTED ? nested : values).add(field.path()));
+        nested.forEach(object -> names.add(object + '.'));
         names.addAll(values);
         mapping.dynamic().keySet().forEach(object -> names.add(object + '.'));
     }
@@ -110,15 +113,19 @@ public final class NewFields {
             throws IOException {
         switch (json.currentToken()) {
             case VALUE_NULL -> {}
-            case START_OBJECT -> readMembers(json, path + ".", inArray, found);
+            case START_OBJECT -> readMembers(json, path + ".", inArray && !nested.contains(path), found);
             case START_ARRAY -> {
                 while (json.nextToken() != JsonToken.END_ARRAY) {
                     readValue(json, path, true, found);
                 }
             }
             default -> {
-                if (isOpen(found.get(path), json) && mapping.dynamicAt(path) == Mapping.Dynamic.TRUE) {
-                    fieldsFor(json, path, inArray).forEach(field -> found.put(field.name(), field));
+                if (!nested.contains(path)
+                        && isOpen(found.get(path), json)
+                        && mapping.dynamicAt(path) == Mapping.Dynamic.TRUE) {
+                    fieldsFor(json, path, inArray)
+                            .forEach(field ->
+                                    found.put(field.name(), Table.checked(field.within(mapping.nestingAt(path)))));
                 }
                 if (mapping.fields().size() + found.size() > Mapping.MAX_FIELDS) {
                     throw ErrorCode.BAD_REQUEST.error(

@@ -6,6 +6,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Pairing;
 import io.cutline.core.data.SqlArray;
+import io.cutline.core.data.Table;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.Values;
 import java.io.IOException;
@@ -23,6 +24,8 @@ import org.apache.lucene.util.IORunnable;
  *
  * <p>In an array of objects, a field that is an array gathers its values from all of them, and gets NULL from one that has none.
  * So the values of one object stand at the same place in each of its fields, unless one has several: see {@link Pairing}.
+ *
+ * <p>Each element of a nested field has a reading of its own.
  */
 final class Reading {
     /** Of one array, nulls and all. An element takes some tens of times the two bytes that it can be written in. */
@@ -32,7 +35,10 @@ final class Reading {
         /** A value that does not fit is refused. For the others it is null. */
         ACCEPT,
         STORE_AGAIN,
-        /** Only this keeps the elements of arrays, since a row does not store them. */
+        /**
+         * Only this keeps the elements of arrays, since a row does not store them. A nested field then has a list of its elements'
+         * values, in place of their number.
+         */
         QUERY
     }
 
@@ -93,7 +99,16 @@ final class Reading {
 
     private boolean metUnmapped;
 
-    private Reading(JsonParser json, MappedPaths paths, Purpose purpose) {
+    private boolean metMisfitElement;
+
+    /** By the name of a nested field, for the whole source. */
+    private final Map<String, Integer> elementCounts;
+
+    /** The elements of a nested field, each with its values by position. */
+    record Nested(List<Object[]> elements) {}
+
+    private Reading(JsonParser json, MappedPaths paths, Purpose purpose, Map<String, Integer> elementCounts) {
+        this.elementCounts = elementCounts;
         this.json = json;
         this.paths = paths;
         this.purpose = purpose;
@@ -102,16 +117,19 @@ final class Reading {
 
     /** Reads the object that the parser is at. */
     static Reading of(JsonParser json, MappedPaths paths, Purpose purpose) throws IOException {
-        Reading reading = new Reading(json, paths, purpose);
-        reading.readMembers("");
-        reading.arrays.forEach((position, elements) -> reading.values[position] = reading.arrayOf(elements));
-        reading.misfits.keySet().forEach(position -> reading.values[position] = null);
-        return reading;
+        return new Reading(json, paths, purpose, new HashMap<>()).readWhole("");
     }
 
-    private SqlArray arrayOf(Elements elements) {
+    private Reading readWhole(String object) throws IOException {
+        readMembers(object);
+        arrays.forEach((position, elements) -> values[position] = arrayOf(elements, object));
+        misfits.keySet().forEach(position -> values[position] = null);
+        return this;
+    }
+
+    private SqlArray arrayOf(Elements elements, String prefix) {
         FieldValues field = paths.field(elements.position);
-        int dot = field.path().indexOf('.');
+        int dot = field.path().indexOf('.', prefix.length());
         Pairing even = dot < 0 ? Pairing.FREE : Pairing.within(field.path().substring(0, dot));
         return new SqlArray(
                 Vector.of(field.sqlType(), elements.kept),
@@ -125,6 +143,10 @@ final class Reading {
 
     Map<Integer, CutlineException> misfits() {
         return misfits;
+    }
+
+    boolean metMisfit() {
+        return metMisfitElement || !misfits.isEmpty();
     }
 
     boolean metUnmapped() {
@@ -141,7 +163,10 @@ final class Reading {
                 readField(value.getValue());
             } else if (value != null) {
                 for (int position : value.getValue()) {
-                    misfit(position, paths.field(position).refusal("found an object"));
+                    String reason = paths.elementsOf(position) == null
+                            ? "found an object"
+                            : "a dotted name cannot reach into its elements";
+                    misfit(position, paths.field(position).refusal(reason));
                 }
                 skip();
             } else if (paths.hasAnyWithin(path)) {
@@ -228,6 +253,10 @@ final class Reading {
 
     /** A single-valued field whose mapping says {@code "coerce": true} takes an array with at most one value. */
     private void readField(int[] positions) throws IOException {
+        if (paths.elementsOf(positions[0]) != null) {
+            readNested(positions[0]);
+            return;
+        }
         place++;
         if (!json.hasToken(JsonToken.START_ARRAY)) {
             readValue(positions, false);
@@ -242,6 +271,36 @@ final class Reading {
             }
         }
         readEach(() -> readValue(positions, true));
+    }
+
+    /** A lone object is one element, and a null is none. */
+    private void readNested(int position) throws IOException {
+        FieldValues field = paths.field(position);
+        if (json.hasToken(JsonToken.START_ARRAY)) {
+            readEach(() -> readNested(position));
+        } else if (!json.hasToken(JsonToken.START_OBJECT) || misfits.containsKey(position)) {
+            readValue(new int[] {position}, false);
+        } else if (elementCounts.merge(field.name(), 1, Integer::sum) > Table.MAX_ELEMENTS) {
+            misfit(position, field.refusal("a document may have " + Table.MAX_ELEMENTS + " elements of it"));
+            skip();
+        } else {
+            readElement(position);
+        }
+    }
+
+    private void readElement(int position) throws IOException {
+        Reading element = new Reading(json, paths.elementsOf(position), purpose, elementCounts)
+                .readWhole(paths.field(position).name() + '.');
+        metUnmapped |= element.metUnmapped;
+        metMisfitElement |= element.metMisfit();
+        if (purpose != Purpose.QUERY) {
+            values[position] = values[position] instanceof Long count ? count + 1 : 1L;
+            return;
+        }
+        if (values[position] == null) {
+            values[position] = new Nested(new ArrayList<>());
+        }
+        ((Nested) values[position]).elements().add(element.values);
     }
 
     private void readValue(int[] positions, boolean inArray) throws IOException {

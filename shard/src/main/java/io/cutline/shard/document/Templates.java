@@ -196,8 +196,9 @@ final class Templates {
             } else if (source[at] == '}' || source[at] == ']') {
                 path = open.pop();
             }
-            // What an array's elements mean to a field depends on one another.
-            return source[at] == '[' && isMapped() ? -1 : at + 1;
+            // What an array's elements mean to a field depends on one another, and an object may itself be an element.
+            boolean hasElements = source[at] == '[' ? isMapped() : source[at] == '{' && paths.valueAlong(path) != null;
+            return hasElements ? -1 : at + 1;
         }
 
         private boolean isKeyBefore(int end) {

@@ -71,6 +71,8 @@ final class ColumnDigests {
                         "," + Tags.of(option.getKey()) + ':' + option.getValue().length() + ':' + option.getValue())
                 .sorted()
                 .forEach(text::append);
+        // An older build stored a decimal as a double, and no row stores what is gathered from its elements.
+        text.append(field.scale().isPresent() ? " units" : "").append(column.isGathered() ? " gathered" : "");
         return text.toString();
     }
 

@@ -12,15 +12,19 @@ import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.RowValues;
 import io.cutline.shard.document.DocumentParser;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;
 
 /** A run of a shard's rows, in rising order of sequence number. Any thread may read it, unless a method says otherwise. */
-public abstract sealed class Part implements ColumnSource permits Segment, Memtable {
+public abstract sealed class Part implements ColumnSource permits Segment, Memtable, ElementPart {
     /** If all of a source is the one value, and is not Latin-1. */
     private static final long MEMORY_PER_PARSED_BYTE = 8;
 
@@ -28,7 +32,10 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     private final EndVersions endVersions = new EndVersions();
     private final EndVersionLog endings = new EndVersionLog(endVersions);
     private final PartColumns columns;
-    private final Turns parsing;
+    private final ColumnCache cache;
+
+    /** By the name of a nested field of its rows. */
+    private final Map<String, ElementPart> elements = new ConcurrentHashMap<>();
 
     final MappingHistory history;
 
@@ -40,8 +47,29 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     Part(ColumnCache cache, int shard, MappingHistory history) {
         this.history = history;
         this.columns = new PartColumns(cache, this);
-        this.parsing = cache.parsing();
+        this.cache = cache;
         this.shard = shard;
+    }
+
+    Part(Part like) {
+        this(like.cache, like.shard, like.history);
+    }
+
+    /** The rows of a nested table that these documents hold, for a reader at this number. */
+    public final ElementPart elements(List<String> nesting, long seqNo) {
+        Part holders = nesting.size() == 1 ? this : elements(nesting.subList(0, nesting.size() - 1), seqNo);
+        ElementPart part = holders.elements.computeIfAbsent(nesting.getLast(), _ -> new ElementPart(holders, nesting));
+        try {
+            part.follow(seqNo);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return part;
+    }
+
+    @Override
+    public final PartColumns columnsOf(List<String> nesting) {
+        return nesting.isEmpty() ? columns : elements(nesting, -1).columns();
     }
 
     public abstract long seqNo(int row);
@@ -71,7 +99,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     abstract int rowsThroughLastSourceOnly();
 
     /** How many rows, from the first, may have the column only in their sources: all for an array, or those written before it was mapped. */
-    public final int rowsBefore(Column column) {
+    public int rowsBefore(Column column) {
         if (Column.HIDDEN.contains(column)) {
             return 0;
         }
@@ -83,7 +111,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     }
 
     /** As {@link RowValues#readText}, for {@code _id}, {@code _source} or a text, keyword or array field, and rows that rise. */
-    public final int readText(Column column, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
+    public int readText(Column column, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
             throws IOException {
         if (count == 0) {
             return 0;
@@ -123,9 +151,13 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     }
 
     private Function<byte[], Object> readerOf(Column column) {
-        Function<byte[], Object> reader = DocumentParser.readerOf(column);
+        return inTurn(DocumentParser.readerOf(column));
+    }
+
+    /** The same parser, within the node's memory for parsing. */
+    final <T> Function<byte[], T> inTurn(Function<byte[], T> reader) {
         return source -> {
-            try (Turns.Turn _ = parsing.take(MEMORY_PER_PARSED_BYTE * source.length)) {
+            try (Turns.Turn _ = cache.parsing().take(MEMORY_PER_PARSED_BYTE * source.length)) {
                 return reader.apply(source);
             }
         };
@@ -149,7 +181,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     abstract boolean loadField(Column column, int rows, Codes.Builder into) throws IOException;
 
     @Override
-    public final boolean load(Column column, int rows, Codes.Builder into) throws IOException {
+    public boolean load(Column column, int rows, Codes.Builder into) throws IOException {
         if (column.equals(Column.SEQ_NO) || column.equals(Column.SHARD)) {
             boolean seqNo = column.equals(Column.SEQ_NO);
             for (int row = into.size(); row < rows; row++) {

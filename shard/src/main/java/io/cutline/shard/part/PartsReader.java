@@ -30,6 +30,17 @@ public final class PartsReader implements ShardReader {
         return parts;
     }
 
+    /** The same for a nested table. It lasts as long as this one, and need not be closed. */
+    public PartsReader elements(List<String> nesting) {
+        return new PartsReader(
+                source,
+                seqNo,
+                parts().stream()
+                        .<Part>map(part -> part.elements(nesting, seqNo))
+                        .toList(),
+                () -> {});
+    }
+
     @Override
     public int shard() {
         return source.settings().shard();

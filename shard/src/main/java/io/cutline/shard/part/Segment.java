@@ -3,6 +3,7 @@ package io.cutline.shard.part;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Words;
 import io.cutline.shard.Version;
@@ -10,6 +11,7 @@ import io.cutline.shard.codec.IdFinder;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
+import io.cutline.shard.shape.Shape;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -170,6 +172,11 @@ public final class Segment extends Part {
     @Override
     Sources sources() throws IOException {
         return SegmentSources.of(reader);
+    }
+
+    /** As from {@link ElementLists}. The {@link #rowsBefore} the field have none. */
+    BinaryDocValues listsOf(Mapping.Field field) throws IOException {
+        return DocValues.getBinary(reader, Shape.LIST + field.name());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
@@ -70,6 +71,11 @@ public final class SegmentLayout {
     private final Map<String, StoredCell> cells = new HashMap<>();
 
     private final List<StoredCell> cellsByPosition;
+    private final ElementLists elementLists;
+
+    /** As {@link #storedFrom}, by the name of a field of elements. */
+    private final Map<String, Long> listedFrom = new HashMap<>();
+
     private final ShapeCutter cutter = new ShapeCutter(cells::get);
 
     /** Counts the rows that have been laid out. */
@@ -120,6 +126,14 @@ public final class SegmentLayout {
         this.names =
                 mapping.fields().stream().map(field -> nameOf(field.name())).toList();
         cellsByPosition = names.stream().map(this::cell).toList();
+        elementLists = new ElementLists(mapping);
+        for (int position = 0; position < storedFrom.length; position++) {
+            Mapping.Field field = mapping.fields().get(position);
+            if (field.has(FieldOption.NESTING)) {
+                cell(Shape.LIST + field.name());
+                listedFrom.put(field.name(), storedFrom[position]);
+            }
+        }
     }
 
     /** A column must be named here before the first row is laid out, for shapes to use it. */
@@ -173,6 +187,7 @@ public final class SegmentLayout {
         long cutBytes = isWide(sourceBytes) ? 2L * sourceBytes : 0;
         return document.sizeInBytes()
                 + cutBytes
+                + elementLists.bytesOf(document)
                 + Math.min(BUFFERED_PER_BYTE_OF_TEXT * textBytes, wordBytes + textBytes);
     }
 
@@ -201,6 +216,11 @@ public final class SegmentLayout {
                 fields.add(cell.keyword(keyword));
             }
         }
+        elementLists.of(document, (name, list) -> {
+            if (seqNo >= listedFrom.get(name)) {
+                fields.add(cell(Shape.LIST + name).bytes(list));
+            }
+        });
         return withShape(document.source(), fields);
     }
 

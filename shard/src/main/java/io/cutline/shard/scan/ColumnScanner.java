@@ -87,7 +87,7 @@ public final class ColumnScanner implements Scanner {
 
     /** The list to look up in a projection. Empty if the shards are better read from their parts. */
     private Optional<InList> keysToProject(List<ShardReader> readers, Optional<SortKey> sort) {
-        if (spec.columns().stream().anyMatch(column -> column.type().isArray())) {
+        if (spec.columns().stream().anyMatch(column -> column.type().isArray() || column.isNested())) {
             return Optional.empty();
         }
         boolean forced = projections.mode().isForced();

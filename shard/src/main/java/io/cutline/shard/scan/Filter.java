@@ -100,6 +100,7 @@ record Filter(List<Condition> conditions, List<Condition> prefilters, List<Expr>
         return switch (condition) {
             case InRanges _ -> -2;
             case HasWords _ -> -1;
+            case HasElement any -> any.negated() ? Long.MAX_VALUE : Integer.MAX_VALUE + 1L;
             case InList list when !list.negated() -> list.values().size();
             case InBloomFilter _ -> Integer.MAX_VALUE;
             case InList _, IsNull _, AnyOf _, NearText _ -> Long.MAX_VALUE;

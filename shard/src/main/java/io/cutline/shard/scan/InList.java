@@ -1,6 +1,5 @@
 package io.cutline.shard.scan;
 
-import io.cutline.core.data.Column;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.CodeSet;
@@ -13,7 +12,7 @@ import java.util.Set;
 record InList(SharedField field, WantedCodes values, boolean negated) implements CodeCondition {
     @Override
     public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
-        if (!negated && field.column().equals(Column.ID)) {
+        if (!negated && field.column().isId()) {
             return ByTerms.bind(slice, field, values.strings());
         }
         Codes codes = slice.codes(field);

@@ -2,7 +2,6 @@ package io.cutline.shard.scan;
 
 import com.google.common.math.LongMath;
 import io.cutline.core.data.CodedText;
-import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
@@ -41,6 +40,9 @@ record Recogniser(IntFunction<SharedField> fields) {
         }
         if (op == Op.NOT) {
             return condition(args.getFirst(), !negated);
+        }
+        if (op == Op.ANY_ELEMENT) {
+            return HasElement.of((Expr.Call) conjunct, fields, negated);
         }
         if (op == Op.OR && !negated) {
             return asRanges(args);
@@ -189,7 +191,7 @@ record Recogniser(IntFunction<SharedField> fields) {
                         ? Optional.empty()
                         : Optional.of(range(field, op, values.getFirst()));
             case MATCH ->
-                negated || field.column().equals(Column.ID) || ((String) values.getFirst()).length() > LONGEST_WORD_LIST
+                negated || field.column().isId() || ((String) values.getFirst()).length() > LONGEST_WORD_LIST
                         ? Optional.empty()
                         : Optional.of(new HasWords(field, Words.distinct((String) values.getFirst())));
             default -> Optional.empty();

@@ -97,6 +97,13 @@ final class Scan {
         return true;
     }
 
+    /** Gives the matches among some rows of the slice, of which there are at most {@link #RUN_ROWS}. */
+    boolean among(SliceFilter filter, int[] candidates, int count, Matches out) {
+        System.arraycopy(candidates, 0, rows, 0, count);
+        visited += count;
+        return emit(filter.slice(), filter.keep(-1, rows, count), out);
+    }
+
     boolean along(SliceFilter.Route route, SliceFilter filter, Matches out) {
         route.shortcut().collect().accept(listed);
         for (int count = listed.take(rows); count > 0; count = listed.take(rows)) {

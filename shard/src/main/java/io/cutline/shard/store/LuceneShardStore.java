@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.data.Column;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.memory.Turns;
@@ -20,6 +21,7 @@ import io.cutline.shard.part.ChangeBacklog;
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
+import io.cutline.shard.scan.ElementScanner;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -141,10 +143,17 @@ public final class LuceneShardStore implements ShardStore {
     @Override
     public Scanner scanner(UUID index, ScanSpec spec) {
         checkTerms(index, spec);
+        return spec.columns().stream().anyMatch(Column::isNested)
+                ? new ElementScanner(spec, each -> scannerOfParts(index, each))
+                : scannerOfParts(index, spec);
+    }
+
+    private Scanner scannerOfParts(UUID index, ScanSpec spec) {
         if (spec.since().isPresent()) {
             return new ChangeScanner(
-                    spec.columns().stream()
-                            .map(column -> workshop.cache().field(index, column))
+                    spec.output().stream()
+                            .map(column ->
+                                    workshop.cache().field(index, spec.columns().get(column)))
                             .toList(),
                     spec.since().get());
         }

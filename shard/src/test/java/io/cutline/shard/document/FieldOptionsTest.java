@@ -62,7 +62,9 @@ class FieldOptionsTest {
             FLOAT         ; ;                          '0.1'               ; 0.1
             FLOAT         ; ;                          1e39                ; refused
             DOUBLE        ; ;                          'NaN'               ; refused
-            SCALED_FLOAT  ; SCALING_FACTOR=100;        1.236               ; 1.24
+            SCALED_FLOAT  ; SCALING_FACTOR=100;        1.236               ; 124
+            SCALED_FLOAT  ; SCALING_FACTOR=100;        1.005               ; 100
+            SCALED_FLOAT  ; SCALING_FACTOR=50;         1.236               ; 1.24
             KEYWORD       ; ;                          5.10                ; 5.10
             KEYWORD       ; IGNORE_ABOVE=3;            'four'              ; null
             KEYWORD       ; NULL_VALUE="none";         null                ; none

@@ -11,6 +11,7 @@ import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.TableName;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Workspace;
@@ -144,6 +145,10 @@ public final class Binder {
 
     boolean readsAnyIndex() {
         return !indices.isEmpty();
+    }
+
+    TableName tableName(String name) {
+        return TableName.resolve(name, state);
     }
 
     IndexInfo index(String name, int at) {

@@ -3,6 +3,7 @@ package io.cutline.sql.bind;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Table;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
@@ -10,6 +11,7 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.TableName;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Unnester;
@@ -25,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /** Binds one FROM clause. */
@@ -97,20 +100,37 @@ final class FromBinder {
                     rows.rows(),
                     Names.table(table.name().getLast(), rows.names().fields()));
         }
-        IndexInfo index = binder.index(name, table.at());
+        TableName meant = binder.tableName(name);
+        IndexInfo index = binder.index(meant.index(), table.at());
         if (Scope.withoutSchema(table.name()).equals(table.name())) {
             binder.noteBareIndex();
         }
-        List<Mapping.Field> mapped = index.mapping().fields();
-        List<Column> columns = Lists.concat(Lists.map(mapped, Mapping.Field::column), Column.HIDDEN);
+        Table rows = new Table(index.mapping(), meant.nesting());
+        List<Mapping.Field> mapped = rows.fields();
+        List<Column> columns = Lists.concat(Lists.map(mapped, Mapping.Field::column), rows.hidden());
         List<Ref> variables = Lists.map(columns, column -> workspace.fresh(column.type()));
+        Node scan = withDecimals(new Node.Scan(index.name(), columns, variables));
         List<Field> fields = IntStream.range(0, columns.size())
-                .mapToObj(i -> new Field(columns.get(i).name(), variables.get(i), ObjectType.NONE, i >= mapped.size())
-                        .markingRow(columns.get(i).equals(Column.ID)))
+                .mapToObj(i -> new Field(
+                                Table.nameOf(columns.get(i)),
+                                scan.columns().get(i),
+                                ObjectType.NONE,
+                                i >= mapped.size())
+                        .markingRow(columns.get(i).isId()))
                 .toList();
-        Node.Scan scan = new Node.Scan(index.name(), columns, variables);
 
         return new Source(scan, Names.table(name, fields));
+    }
+
+    /** Shards keep a decimal as a whole number of its units. */
+    private Node withDecimals(Node.Scan scan) {
+        List<Expr> values = new ArrayList<>();
+        for (Column column : scan.fields()) {
+            Ref stored = scan.columns().get(values.size());
+            OptionalInt scale = column.field().map(Mapping.Field::scale).orElse(OptionalInt.empty());
+            values.add(scale.isPresent() ? Exprs.decimal(stored, scale.getAsInt()) : stored);
+        }
+        return values.stream().allMatch(Ref.class::isInstance) ? scan : workspace.project(scan, values);
     }
 
     /** A function sees the items before it, with or without LATERAL. Its one column has the table's name. */

@@ -2,6 +2,7 @@ package io.cutline.sql.bind;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Table;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
@@ -307,10 +308,13 @@ final class Grouping {
         return operands;
     }
 
-    /** {@code _id} is an index's primary key, so a group of it has one value of every field. */
+    /** {@code _id} is an index's primary key, with the positions in a nested table, so a group of it has one value of every field. */
     private void requireGroupedById(String table, List<Field> fields, Field read, int at) {
-        List<Field> ids =
-                Lists.filter(fields, field -> field.hidden() && field.name().equals(Column.ID.name()));
+        List<Field> ids = Lists.filter(
+                fields,
+                field -> field.hidden()
+                        && (field.name().equals(Column.ID.name())
+                                || field.name().endsWith(Table.POSITION)));
         if (ids.isEmpty()
                 || !ids.stream().allMatch(id -> groupingSets.stream().allMatch(set -> set.contains(id.value())))) {
             throw ungrouped("column \"" + table + "." + read.name() + '"', at);

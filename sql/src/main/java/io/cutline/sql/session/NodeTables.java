@@ -97,23 +97,22 @@ record NodeTables(
     private static Table indices(ClusterState state) {
         List<List<Object>> rows = new ArrayList<>();
         byOid(state)
-                .forEach((oid, index) ->
-                        rows.add(row(oid, index.name(), (long) index.settings().shards(), (long)
-                                index.mapping().fields().size())));
+                .forEach((oid, table) -> rows.add(row(oid, table.name(), (long) table.shards(), (long)
+                        table.fields().size())));
         return new Table(List.of(integer("oid"), text("index_name"), integer("shards"), integer("fields")), rows);
     }
 
     private static Table fields(ClusterState state) {
         List<List<Object>> rows = new ArrayList<>();
-        byOid(state).forEach((oid, index) -> {
+        byOid(state).forEach((oid, table) -> {
             long number = 0;
-            for (Mapping.Field field : index.mapping().fields()) {
+            for (Mapping.Field field : table.fields()) {
                 rows.add(row(
                         oid,
-                        index.name(),
+                        table.name(),
                         ++number,
-                        field.name(),
-                        field.column().type().sqlName()));
+                        field.nameInTable(),
+                        field.sqlType().sqlName()));
             }
         });
         return new Table(
@@ -126,23 +125,31 @@ record NodeTables(
                 rows);
     }
 
-    /** An oid comes from the uuid, so nodes agree on it. It moves only when an index that it collides with comes or goes. */
-    private static Map<Long, IndexInfo> byOid(ClusterState state) {
-        Map<Long, IndexInfo> indices = new LinkedHashMap<>();
+    private record Listed(String name, int shards, List<Mapping.Field> fields) {}
+
+    /** An oid comes from the uuid, so nodes agree on it. It moves only when a table that it collides with comes or goes. */
+    private static Map<Long, Listed> byOid(ClusterState state) {
+        Map<Long, Listed> tables = new LinkedHashMap<>();
         for (IndexInfo index : new TreeMap<>(state.indices()).values()) {
-            long oid = FIRST_OID + Math.floorMod(index.uuid().hashCode(), 1 << 30);
-            while (indices.putIfAbsent(oid, index) != null) {
-                oid++;
+            for (var table : index.mapping().tables()) {
+                Listed listed =
+                        new Listed(table.nameIn(index.name()), index.settings().shards(), table.fields());
+                long oid = FIRST_OID
+                        + Math.floorMod(
+                                index.uuid().hashCode() + table.nameIn("").hashCode(), 1 << 30);
+                while (tables.putIfAbsent(oid, listed) != null) {
+                    oid++;
+                }
             }
         }
-        return indices;
+        return tables;
     }
 
     private Table standings(ClusterState state) {
         boolean vouched = CpuScheduler.await(
                 cuts.checkClock().outcome(Duration.ofSeconds(1)).handle((_, failure) -> failure == null));
         List<List<Object>> rows = new ArrayList<>();
-        for (IndexInfo index : byOid(state).values()) {
+        for (IndexInfo index : new TreeMap<>(state.indices()).values()) {
             Cuts.Standing standing = vouched ? cuts.standingOf(index) : cuts.unvouchedStandingOf(index);
             rows.add(row(
                     index.name(),

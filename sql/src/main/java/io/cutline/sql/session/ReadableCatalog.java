@@ -8,6 +8,7 @@ import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.OtherClocks;
+import io.cutline.net.state.TableName;
 import io.cutline.sql.parse.Token;
 import java.util.List;
 import java.util.Set;
@@ -51,7 +52,7 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
                 .filter(Token::isWord)
                 .map(Token::text)
                 .distinct()
-                .flatMap(name -> state.named(name).stream())
+                .flatMap(name -> state.named(TableName.resolve(name, state).index()).stream())
                 .map(IndexInfo::name)
                 .filter(index -> !caller.may(Right.READ, index))
                 .findFirst()

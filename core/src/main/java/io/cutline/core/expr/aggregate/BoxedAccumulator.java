@@ -25,7 +25,7 @@ abstract class BoxedAccumulator extends CountingAccumulator {
     }
 
     @Override
-    final void addValues(Vector values, int[] groups) {
+    void addValues(Vector values, int[] groups) {
         for (int row = 0; row < values.size(); row++) {
             if (groups[row] >= 0) {
                 Object earlier = kept[groups[row]];

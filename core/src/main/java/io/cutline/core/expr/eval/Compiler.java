@@ -38,11 +38,13 @@ final class Compiler {
             case Expr.Ref ref -> rows -> rows.column(ref.index());
             case Expr.Literal literal -> new Constant(literal.single());
             case Expr.Param _, Expr.Subresult _ -> throw new IllegalArgumentException("unbound " + expr);
+            case Expr.Call call when call.op() == Op.ANY_ELEMENT -> new AnyElement(call);
             case Expr.Call call
             when byCode && testsOneText(call) ->
                 new ByCode(Exprs.columns(call).nextSetBit(0), compile(Exprs.remap(call, _ -> 0), false));
             case Expr.Call call ->
-                dropsObjects(call) ? releasing(compileCall(call, byCode)) : compileCall(call, byCode);
+                FixedPoint.orElse(
+                        call, dropsObjects(call) ? releasing(compileCall(call, byCode)) : compileCall(call, byCode));
         };
     }
 

@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /**
@@ -19,6 +20,9 @@ import java.util.OptionalLong;
 final class Narrowing {
     /** Below this every integer is a double, and rounding a bigint to a double cannot carry it across a bound. */
     private static final double EXACT_DOUBLES = 0x1p53;
+
+    /** Decimals of up to 15 digits are cast to doubles of their own, whose shortest spellings they are. */
+    private static final double DISTINCT_AS_DOUBLES = 1e14;
 
     private Narrowing() {}
 
@@ -41,20 +45,42 @@ final class Narrowing {
     }
 
     private static Expr narrow(Expr.Call call, RoundingMode rounding) {
-        if (!(call.arg(0) instanceof Expr.Call cast) || cast.op() != Op.CAST || !keepsOrder(cast)) {
+        if (!(call.arg(0) instanceof Expr.Call outer)) {
             return call;
         }
-        List<Expr> args = new ArrayList<>(cast.args());
+        Expr.Call cast = outer.op() == Op.CAST
+                        && outer.type() == Type.DOUBLE
+                        && Exprs.scaleOf(outer.arg(0)).isPresent()
+                ? (Expr.Call) outer.arg(0)
+                : outer;
+        OptionalInt scale = Exprs.scaleOf(cast);
+        if ((cast.op() != Op.CAST && scale.isEmpty()) || !keepsOrder(cast)) {
+            return call;
+        }
+        List<Expr> args = new ArrayList<>(List.of(cast.arg(0)));
         Type type = cast.arg(0).type();
         for (Expr bound : call.args().subList(1, call.args().size())) {
-            OptionalLong value =
-                    bound instanceof Expr.Literal literal ? toLong(literal.value(), rounding) : OptionalLong.empty();
+            OptionalLong value = bound instanceof Expr.Literal literal
+                    ? toLong(inUnits(literal.value(), scale), rounding)
+                    : OptionalLong.empty();
             if (value.isEmpty() || !Numerics.fits(value.getAsLong(), type)) {
                 return call;
             }
             args.add(new Expr.Literal(type, value.getAsLong()));
         }
         return new Expr.Call(call.op(), Type.BOOLEAN, args);
+    }
+
+    /** Null if it is a double that several decimals of that scale are cast to. */
+    private static Object inUnits(Object bound, OptionalInt scale) {
+        if (scale.isEmpty() || bound == null) {
+            return bound;
+        } else if (bound instanceof Double number) {
+            return Math.abs(number) * Math.pow(10, scale.getAsInt()) < DISTINCT_AS_DOUBLES
+                    ? inUnits(BigDecimal.valueOf(number), scale)
+                    : null;
+        }
+        return ((BigDecimal) bound).scaleByPowerOfTen(scale.getAsInt());
     }
 
     private static boolean keepsOrder(Expr.Call cast) {

@@ -2,6 +2,7 @@ package io.cutline.core.expr.eval;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.data.Decimals;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
@@ -50,6 +51,7 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
                 Type from = call.arg(0).type();
                 yield a -> Casts.cast(a.get(0), from, call.type());
             }
+            case DECIMAL -> a -> Decimals.of(a.get(0), (int) a.whole(1));
             case NOT_DISTINCT -> RowFunction::notDistinct;
             case NULLIF -> a -> notDistinct(a) ? null : a.get(0);
             case ONLY_ROW -> RowFunction::onlyRow;

@@ -11,5 +11,7 @@ public enum Extra {
     /** Indices are created, given fields, and deleted. */
     SCHEMA,
     /** Load, import, COPY, backup and restore run over and over. */
-    TOOLS
+    TOOLS,
+    /** Orders with nested lines and exact totals are rewritten, and joined to their lines. */
+    LINES
 }

@@ -66,6 +66,9 @@ public final class Probes {
 
     public void createIndices(int shards, List<Extra> extras) {
         INDICES.forEach(index -> createIndex(nodes.getFirst().rest(), index, shards, 2));
+        if (extras.contains(Extra.LINES)) {
+            LineItems.createIndex(nodes.getFirst().rest(), shards);
+        }
         if (extras.contains(Extra.VERSIONS)) {
             ExternalVersions.createIndex(nodes.getFirst().rest(), shards);
         }
@@ -93,6 +96,7 @@ public final class Probes {
                         clients.add(new LongTransactions(reads, node, nodes.get(node), notebook, random));
                     case CURSORS -> clients.add(new SlowCursors(reads, node, nodes.get(node), notebook, random));
                     case VERSIONS -> clients.add(new ExternalVersions(this, nodes, notebook, random));
+                    case LINES -> clients.add(new LineItems(this, nodes, notebook, random));
                     case SCHEMA -> clients.add(() -> keepMakingIndices(reads, random));
                     case TOOLS -> {} // These are clients for the whole cluster, and no probes.
                 }

@@ -1,0 +1,309 @@
+package io.cutline.shard.part;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Table;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.Dictionary;
+import io.cutline.shard.column.RowSet;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * A view of a part whose rows are the elements of one nested field, in the order of the rows that hold them. So scans, cached columns and
+ * postings serve a nested table as they do any other. Its sequence numbers repeat, and a write adds or ends any number of its rows.
+ *
+ * <p>It stores nothing but where each holder's elements end, and which elements have been superseded. Both follow the part when it is read.
+ */
+public final class ElementPart extends Part {
+    /** Of documents, or of the elements of the nested field around this one. */
+    private final Part holders;
+
+    private final List<String> nesting;
+    private final Column counts;
+
+    /** The columns so far of holders that are not sealed, which are loaded a few rows at a time. */
+    private final Map<Column, Codes.Builder> growing = new ConcurrentHashMap<>();
+
+    /** By holder, how many elements it and those before it have. */
+    private volatile Codes ends;
+
+    private Codes.Builder endsSoFar = new Codes.Builder(0, null);
+    private volatile long endedThrough = -1;
+
+    ElementPart(Part holders, List<String> nesting) {
+        super(holders);
+        this.holders = holders;
+        this.nesting = nesting;
+        counts = new Mapping.Field(nesting.getLast(), FieldType.NESTED)
+                .within(around())
+                .column();
+        ends = endsSoFar.build();
+        holders.columns().adopt(columns());
+    }
+
+    private List<String> around() {
+        return nesting.subList(0, nesting.size() - 1);
+    }
+
+    /** Takes in the rows that the part has now, and their ends through this number, which it must have reached. */
+    void follow(long seqNo) throws IOException {
+        if (ends.size() < holders.rows() || endedThrough < seqNo) {
+            synchronized (this) {
+                addRows(holders.rows());
+                endRows(seqNo);
+            }
+        }
+    }
+
+    private void addRows(int size) throws IOException {
+        if (ends.size() >= size) {
+            return;
+        }
+        Codes each = loadHolders(counts, size, null);
+        long total = rows();
+        for (int holder = ends.size(); holder < size; holder++) {
+            total += each.isNull(holder) ? 0 : each.get(holder);
+            if (total > Integer.MAX_VALUE) {
+                throw ErrorCode.TOO_LARGE.error("a segment has too many elements of [", nesting.getLast(), "]");
+            }
+            if (holder == endsSoFar.size()) {
+                endsSoFar.add(total);
+            }
+        }
+        ends = isSealed() ? endsSoFar.pack() : endsSoFar.build();
+        endsSoFar = isSealed() ? null : endsSoFar;
+    }
+
+    private void endRows(long seqNo) {
+        EndVersions theirs = holders.endVersions();
+        if (endedThrough >= seqNo) {
+            return;
+        } else if (endedThrough < 0) {
+            theirs.forEachThrough(
+                    seqNo,
+                    (holder, at) -> rowsOf(holder).forEach(row -> endings().inherit(row, at)));
+        } else {
+            Arrays.stream(holders.endings().between(endedThrough, seqNo))
+                    .boxed()
+                    .sorted(Comparator.comparingLong(theirs::endOf))
+                    .forEach(holder -> rowsOf(holder).forEach(row -> endings().add(row, theirs.endOf(holder))));
+        }
+        endedThrough = seqNo;
+    }
+
+    private IntStream rowsOf(int holder) {
+        return IntStream.range(firstOf(holder), firstOf(holder + 1));
+    }
+
+    /** How many elements the holders before this one have. */
+    public int firstOf(int holder) {
+        return holder == 0 ? 0 : (int) ends.get(holder - 1);
+    }
+
+    /** @param least no later than the answer, and usually near it */
+    public int holderOf(int row, int least) {
+        Codes known = ends;
+        int low = least;
+        int high = least;
+        for (int step = 1; known.get(high) <= row; step *= 2) {
+            low = high + 1;
+            high = (int) Math.min(known.size() - 1, (long) high + step);
+        }
+        int first = low;
+        return first + Codes.countThrough(holder -> known.get(first + holder), high - first, row);
+    }
+
+    @Override
+    public int rows() {
+        return firstOf(ends.size());
+    }
+
+    @Override
+    public boolean isSealed() {
+        return holders.isSealed();
+    }
+
+    @Override
+    public long seqNo(int row) {
+        return holders.seqNo(holderOf(row, 0));
+    }
+
+    @Override
+    public Codes seqNos() {
+        int size = ends.size();
+        Codes.Builder numbers = new Codes.Builder(firstOf(size), null);
+        IntStream.range(0, size).forEach(holder -> rowsOf(holder).forEach(_ -> numbers.add(holders.seqNo(holder))));
+        return numbers.pack();
+    }
+
+    @Override
+    public int rowsThrough(long seqNo) {
+        return firstOf(Math.min(holders.rowsThrough(seqNo), ends.size()));
+    }
+
+    private boolean isOwn(Column column) {
+        return column.depth() == nesting.size();
+    }
+
+    @Override
+    public int rowsBefore(Column column) {
+        return isOwn(column) ? rows() : firstOf(Math.min(holders.rowsBefore(column.in(around())), ends.size()));
+    }
+
+    @Override
+    public boolean hasTerms(String column) {
+        return !column.startsWith(nesting.getLast() + ".") && holders.hasTerms(column);
+    }
+
+    @Override
+    public void collectTerms(String column, Set<String> terms, int from, int to, RowSet into) throws IOException {
+        RowSet found = new RowSet();
+        holders.collectTerms(column, terms, holderOf(from, 0), holderOf(to - 1, 0) + 1, found);
+        Arrays.stream(found.takeAll())
+                .flatMap(this::rowsOf)
+                .filter(row -> from <= row && row < to)
+                .forEach(into::add);
+    }
+
+    @Override
+    public boolean load(Column column, int rows, Codes.Builder into) throws IOException {
+        return !column.fullText() && !column.type().isArray() && loadField(column, rows, into);
+    }
+
+    @Override
+    boolean loadField(Column column, int rows, Codes.Builder into) throws IOException {
+        if (!isOwn(column)) {
+            return loadRepeated(column.in(around()), rows, into);
+        }
+        Mapping.Field field = Mapping.Field.of(column);
+        if (Table.isPosition(field)) {
+            for (int row = into.size(), holder = 0; row < rows; row++) {
+                holder = holderOf(row, holder);
+                into.add(row - firstOf(holder) + 1L);
+            }
+            return true;
+        }
+        return new ElementReader(this, field).load(rows, into);
+    }
+
+    private boolean loadRepeated(Column theirs, int rows, Codes.Builder into) throws IOException {
+        Codes each = loadHolders(theirs, holders.rows(), into.dictionary());
+        for (int row = into.size(), holder = 0; each != null && row < rows; row++) {
+            holder = holderOf(row, holder);
+            if (each.isNull(holder)) {
+                into.addNull();
+            } else {
+                into.add(each.get(holder));
+            }
+        }
+        return each != null;
+    }
+
+    /** Null if the column gets no codes. */
+    private Codes loadHolders(Column column, int size, Dictionary dictionary) throws IOException {
+        // It is taken out while it is used, since two threads may load one column.
+        Codes.Builder codes = growing.remove(column);
+        if (codes == null || !Objects.equals(codes.dictionary(), dictionary)) {
+            codes = new Codes.Builder(size, dictionary);
+        }
+        if (!holders.load(column, size, codes)) {
+            return null;
+        }
+        Codes loaded = codes.build();
+        if (!isSealed()) {
+            growing.put(column, codes);
+        }
+        return loaded;
+    }
+
+    @Override
+    public int readText(Column column, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
+            throws IOException {
+        if (isOwn(column)) {
+            return new ElementReader(this, Mapping.Field.of(column)).read(rows, count, into, offset, admits);
+        }
+        int[] places = new int[count];
+        int[] distinct = new int[count];
+        int size = 0;
+        for (int i = 0, holder = 0; i < count; i++) {
+            holder = holderOf(rows[i], holder);
+            if (size == 0 || distinct[size - 1] != holder) {
+                distinct[size++] = holder;
+            }
+            places[i] = size - 1;
+        }
+        Object[] values = new Object[size];
+        int read = holders.readText(column.in(around()), distinct, size, values, 0, admits);
+        for (int i = 0; i < count; i++) {
+            // A value that is repeated is shared here, but not once it is sent.
+            boolean repeats = i > 0 && places[i] == places[i - 1];
+            if (places[i] >= read || (repeats && !admits.test(ElementReader.sizeOf(values[places[i]])))) {
+                return i;
+            }
+            into[offset + i] = values[places[i]];
+        }
+        return count;
+    }
+
+    /** The part that has the documents. */
+    Part documents() {
+        return holders instanceof ElementPart outer ? outer.documents() : holders;
+    }
+
+    /** The row in {@link #documents} that an element is of. */
+    int documentOf(int row, int least) {
+        return holders instanceof ElementPart outer
+                ? outer.documentOf(holderOf(row, outer.firstOfDocument(least)), least)
+                : holderOf(row, least);
+    }
+
+    int firstOfDocument(int document) {
+        return firstOf(holders instanceof ElementPart outer ? outer.firstOfDocument(document) : document);
+    }
+
+    @Override
+    public int readBufferBytes() {
+        return holders.readBufferBytes();
+    }
+
+    @Override
+    public Newest newest(BytesRef id) {
+        throw notDocuments();
+    }
+
+    @Override
+    Sources sources() {
+        throw notDocuments();
+    }
+
+    @Override
+    int rowsThroughLastSourceOnly() {
+        throw notDocuments();
+    }
+
+    @Override
+    int readStoredText(String column, int[] rows, int count, Object[] into, int offset, IntPredicate admits) {
+        throw notDocuments();
+    }
+
+    @Override
+    void loadVersions(int rows, Codes.Builder into) {
+        throw notDocuments();
+    }
+
+    private UnsupportedOperationException notDocuments() {
+        return new UnsupportedOperationException("the elements of " + nesting.getLast() + " are no documents");
+    }
+}

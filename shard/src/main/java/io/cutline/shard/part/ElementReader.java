@@ -1,0 +1,108 @@
+package io.cutline.shard.part;
+
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.ObjectVector;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.document.ElementValues;
+import io.cutline.shard.shape.Cell;
+import io.cutline.shard.shape.ValueList;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.apache.lucene.index.BinaryDocValues;
+
+/**
+ * Reads one field of a part's elements, for rows that rise: from a segment's {@link ElementLists}, and from the sources where there
+ * are none, as in a memtable or before the field was mapped. For one thread.
+ */
+final class ElementReader {
+    private final ElementPart elements;
+    private final Mapping.Field field;
+    private final int firstListed;
+    private final BinaryDocValues lists;
+    private final Cell.Value listed = new Cell.Value();
+
+    // Null until a source is read.
+    private Part.Sources sources;
+    private Function<byte[], List<Object>> parser;
+
+    private int document;
+
+    // The rows of that document that are still to come.
+    private int next;
+    private int end;
+
+    // One of these has their values, or neither if all are null.
+    private Iterator<Object> parsed;
+    private ValueList list;
+
+    ElementReader(ElementPart elements, Mapping.Field field) throws IOException {
+        this.elements = elements;
+        this.field = field;
+        lists = elements.documents() instanceof Segment segment ? segment.listsOf(field) : null;
+        firstListed = lists == null ? Integer.MAX_VALUE : elements.documents().rowsBefore(field.column());
+    }
+
+    /** As {@link Part#load}. */
+    boolean load(int rows, Codes.Builder into) throws IOException {
+        for (int row = into.size(); row < rows; row++) {
+            if (!into.addValue(valueOf(row))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** As {@link Part#readText}. */
+    int read(int[] rows, int count, Object[] into, int offset, IntPredicate admits) throws IOException {
+        for (int i = 0; i < count; i++) {
+            Object value = valueOf(rows[i]);
+            if (!admits.test(sizeOf(value))) {
+                return i;
+            }
+            into[offset + i] = value;
+        }
+        return count;
+    }
+
+    /** In characters, or half the bytes of an array. */
+    static int sizeOf(Object value) {
+        return (int) Math.min(Integer.MAX_VALUE, ObjectVector.widthOf(value) / 2);
+    }
+
+    /** What is neither text nor an array may be given as its code. */
+    private Object valueOf(int row) throws IOException {
+        if (row >= end) {
+            open(elements.documentOf(row, document));
+        }
+        Object value = null;
+        for (; next <= row; next++) {
+            if (parsed != null) {
+                value = parsed.next();
+            } else if (list != null && list.hasNext() && list.next(listed) && next == row) {
+                value = listed.text() == null
+                        ? (Object) listed.code()
+                        : listed.text().utf8ToString();
+            }
+        }
+        return value;
+    }
+
+    private void open(int row) throws IOException {
+        document = row;
+        next = elements.firstOfDocument(row);
+        end = elements.firstOfDocument(row + 1);
+        if (row >= firstListed) {
+            parsed = null;
+            list = lists.advanceExact(row) ? new ValueList(lists.binaryValue()) : null;
+            return;
+        }
+        if (sources == null) {
+            sources = elements.documents().sources();
+            parser = elements.inTurn(ElementValues.readerOf(field));
+        }
+        parsed = parser.apply(sources.of(row)).iterator();
+    }
+}

@@ -1,0 +1,139 @@
+package io.cutline.shard.scan;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.column.RowSet;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.part.ElementPart;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import org.apache.lucene.util.ArrayUtil;
+
+/**
+ * A document has an element that passes a filter or, if negated, has none: {@link Op#ANY_ELEMENT}, on the elements' own cached
+ * columns and postings. Whatever can fail in the filter sees only the elements of visible documents.
+ *
+ * @param fields gives the elements' field at a position of the scan's columns
+ */
+record HasElement(List<String> nesting, Filter filter, IntFunction<SharedField> fields, boolean negated)
+        implements Condition {
+    /** Empty where the rows are themselves elements. */
+    static Optional<Condition> of(Expr.Call call, IntFunction<SharedField> outer, boolean negated) {
+        if (!(call.arg(0) instanceof Expr.Ref places)
+                || outer.apply(places.index()).column().isNested()) {
+            return Optional.empty();
+        }
+        List<String> nesting =
+                Mapping.Field.of(outer.apply(places.index()).column()).nesting();
+        IntFunction<SharedField> fields = position -> {
+            SharedField field = outer.apply(position);
+            Column column = field.column();
+            return field.sibling(column.isGathered() ? Mapping.Field.of(column).column() : column.in(nesting));
+        };
+        Expr condition = Exprs.rewrite(
+                call.arg(1),
+                node -> node instanceof Expr.Call each && each.op() == Op.EACH
+                        ? new Expr.Ref(((Expr.Ref) each.arg(0)).index(), each.type())
+                        : node);
+        return Optional.of(new HasElement(nesting, Filter.of(condition, new ArrayList<>(), fields), fields, negated));
+    }
+
+    @Override
+    public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
+        ElementPart elements = slice.part().elements(nesting, slice.seqNo());
+        Slice theirs = new Slice(elements, elements.firstOf(slice.from()), elements.firstOf(slice.to()), slice.seqNo());
+        Scan scan = new Scan(filter, fields, memory);
+        SliceFilter bound = theirs.rows() == 0 ? null : scan.bind(theirs);
+        if (bound == null) {
+            return negated ? (_, count) -> count : null;
+        }
+        return new OnSlice(elements, scan, bound, negated);
+    }
+
+    private static final class OnSlice implements RowTest {
+        private final ElementPart elements;
+        private final Scan scan;
+        private final SliceFilter filter;
+        private final boolean negated;
+        private final int[] run = new int[Scan.RUN_ROWS];
+
+        /** By place among the documents that are being tested. */
+        private final BitSet matched = new BitSet();
+
+        private int[] ends = {};
+
+        OnSlice(ElementPart elements, Scan scan, SliceFilter filter, boolean negated) {
+            this.elements = elements;
+            this.scan = scan;
+            this.filter = filter;
+            this.negated = negated;
+        }
+
+        @Override
+        public int keep(int[] rows, int count) {
+            matched.clear();
+            ends = ArrayUtil.grow(ends, count);
+            int size = 0;
+            int firstPlace = 0;
+            for (int place = 0; place < count; place++) {
+                ends[place] = elements.firstOf(rows[place] + 1);
+                for (int element = elements.firstOf(rows[place]); element < ends[place]; element++) {
+                    if (size == run.length) {
+                        test(size, firstPlace);
+                        size = 0;
+                        firstPlace = place;
+                    }
+                    run[size++] = element;
+                }
+            }
+            test(size, firstPlace);
+            int kept = 0;
+            for (int place = 0; place < count; place++) {
+                rows[kept] = rows[place];
+                kept += matched.get(place) != negated ? 1 : 0;
+            }
+            return kept;
+        }
+
+        private void test(int size, int firstPlace) {
+            scan.among(filter, run, size, (_, passed, count) -> {
+                for (int i = 0, place = firstPlace; i < count; i++) {
+                    while (ends[place] <= passed[i]) {
+                        place++;
+                    }
+                    matched.set(place);
+                }
+                return true;
+            });
+        }
+
+        /** Fewer documents than this are tested sooner than postings are built. */
+        @Override
+        public long shortcutCost() {
+            return Scan.RUN_ROWS;
+        }
+
+        @Override
+        public Shortcut shortcut() {
+            SliceFilter.Route route = negated ? null : filter.cheapestRoute(filter.rowsInPassingBlocks());
+            return route == null ? null : new Shortcut(route.shortcut().rows(), into -> collect(route, into));
+        }
+
+        private void collect(SliceFilter.Route route, RowSet into) {
+            scan.along(route, filter, (_, passed, count) -> {
+                for (int i = 0, holder = 0; i < count; i++) {
+                    holder = elements.holderOf(passed[i], holder);
+                    into.add(holder);
+                }
+                return true;
+            });
+        }
+    }
+}
