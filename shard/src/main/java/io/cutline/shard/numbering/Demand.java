@@ -23,10 +23,12 @@ final class Demand {
     private final Map<Shape, Double> scans = new LinkedHashMap<>();
     private final Map<Column, Sampled> sampled = new ConcurrentHashMap<>();
 
-    /** By a shard's current order. An index's shards are alike, so one choice does for all. */
-    private final Map<List<Column>, List<Column>> choices = new ConcurrentHashMap<>();
+    /** An index's shards are alike, so one choice does for all. */
+    private final Map<Question, List<Column>> choices = new ConcurrentHashMap<>();
 
     private volatile long askedAtTick;
+
+    private record Question(List<Column> current, boolean sortsAnyway) {}
 
     private record Sampled(double distinct, long rows, long tick) {}
 
@@ -74,11 +76,12 @@ final class Demand {
     }
 
     /** The order for a later one. */
-    List<Column> orderAfter(List<Column> current, PartsReader shard) throws IOException {
-        List<Column> chosen = choices.get(current);
+    List<Column> orderAfter(List<Column> current, boolean sortsAnyway, PartsReader shard) throws IOException {
+        Question question = new Question(current, sortsAnyway);
+        List<Column> chosen = choices.get(question);
         if (chosen == null) {
-            chosen = choice(current, shard).after(current);
-            choices.put(current, chosen);
+            chosen = choice(current, shard).after(current, sortsAnyway);
+            choices.put(question, chosen);
         }
         return chosen;
     }

@@ -1,20 +1,25 @@
 package io.cutline.shard.numbering;
 
+import io.cutline.core.data.Column;
 import io.cutline.shard.Shard;
 import io.cutline.shard.numbering.Epochs.Epoch;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** One replica's copy of an epoch. It is first awaited, then ready, and in the end dropped, which any failure hastens. Thread-safe. */
 final class LocalEpoch {
     private static final Logger LOG = LoggerFactory.getLogger(LocalEpoch.class);
+    private static final int ROWS_WORTH_A_LINE = 100_000;
 
     private sealed interface State {}
 
@@ -118,6 +123,14 @@ final class LocalEpoch {
         } finally {
             before.ifPresent(NumberedReader::close);
         }
+        LOG.atLevel(shard.count() >= ROWS_WORTH_A_LINE ? Level.INFO : Level.DEBUG)
+                .log(
+                        "Numbered [{}] in shard {} of index {}: epoch {}, in the order of {}",
+                        epoch.key().name(),
+                        shard.settings().shard(),
+                        shard.settings().index(),
+                        epoch.number(),
+                        epoch.order().stream().map(Column::name).toList());
     }
 
     private void open(Awaited awaited, Optional<Numbering> previous) throws IOException {
@@ -145,16 +158,28 @@ final class LocalEpoch {
 
     /** Lays out the columns that scans are likely to use. */
     private void warm(Numbering numbering, Optional<Numbering> previous) throws IOException {
-        read(
-                shard.maxSeqNo(),
-                reader -> NumberedReader.open(reader, numbering, Optional.empty())
-                        .ifPresent(opened -> {
-                            try (opened) {
-                                previous.ifPresent(old -> numbering.columns().takeAfter(old.columns(), opened));
-                                epoch.order()
-                                        .forEach(column -> numbering.columns().get(column, opened));
-                            }
-                        }));
+        readNewest(numbering, reader -> {
+            previous.ifPresent(old -> numbering.columns().takeAfter(old.columns(), reader));
+            epoch.order().forEach(column -> numbering.columns().get(column, reader));
+        });
+    }
+
+    void keepUpColumns() {
+        use(numbering -> {
+            numbering.dropUnused();
+            readNewest(numbering, numbering.columns()::catchUp);
+        });
+    }
+
+    private void readNewest(Numbering numbering, Consumer<NumberedReader> work) throws IOException {
+        read(shard.maxSeqNo(), reader -> {
+            Optional<NumberedReader> opened = NumberedReader.open(reader, numbering, Optional.empty());
+            try {
+                opened.ifPresent(work);
+            } finally {
+                opened.ifPresent(NumberedReader::close);
+            }
+        });
     }
 
     /** For one that came from a file, which is ready before it is warm. */
@@ -216,6 +241,7 @@ final class LocalEpoch {
                     shard.settings().index(),
                     epoch.key().name(),
                     cause);
+            assert cause instanceof IOException || cause instanceof UncheckedIOException : cause;
         }
         drop();
     }

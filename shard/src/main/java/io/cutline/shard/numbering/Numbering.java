@@ -2,7 +2,6 @@ package io.cutline.shard.numbering;
 
 import com.google.common.collect.MapMaker;
 import io.cutline.shard.column.Codes;
-import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.numbering.Epochs.Epoch;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.PartsReader;
@@ -36,7 +35,7 @@ final class Numbering {
     private final Epoch epoch;
     private final NumberingName name;
     private final EpochFile file;
-    private final ColumnCache cache;
+    private final Room room;
     private final Tail tail;
     private final OrderedColumns columns;
 
@@ -54,7 +53,7 @@ final class Numbering {
     Numbering(UUID index, int shard, Epoch epoch, EpochFile file, Saved saved, Room room) throws IOException {
         this.epoch = epoch;
         this.file = file;
-        cache = room.cache();
+        this.room = room;
         name = new NumberingName(index, shard, epoch.key().name(), epoch.number(), file.size(), file.digest());
         columns = new OrderedColumns(room);
         tail = new Tail(file.size(), file.digest());
@@ -125,7 +124,7 @@ final class Numbering {
     private void addWrites(PartsReader reader, long afterSeqNo) throws IOException {
         int before = tail.writes();
         int[] ended = endedSlots(reader, afterSeqNo);
-        StoredRows rows = StoredRows.after(afterSeqNo, cache, reader);
+        StoredRows rows = StoredRows.after(afterSeqNo, room.cache(), reader);
         var seqNos = Arrays.stream(rows.seqNos()).iterator();
         KeyList.Keys sortedKeys = file.keyOfNumber();
         KeyList.Keys keys = number -> number < name.sorted() ? sortedKeys.at(number) : tail.keyOf(number);
@@ -206,6 +205,12 @@ final class Numbering {
     /** Sets the bits of the slots of some rows, which a reader in this epoch sees. */
     void markSlots(Part part, int[] rows, int count, long[] slots) {
         int[] known = slotsByPart.get(part);
+        if (known == null && room.isCrowded()) {
+            for (int slot : slotsOf(part, Arrays.copyOf(rows, count))) {
+                slots[required(slot) >>> 6] |= 1L << slot;
+            }
+            return;
+        }
         if (known == null) {
             known = slotsOf(
                     part, IntStream.range(0, part.rowsThrough(epoch.seqNo())).toArray());
@@ -292,6 +297,14 @@ final class Numbering {
         ByteBuffersDataOutput out = new ByteBuffersDataOutput();
         tail.save(writes, out);
         return new Saved(epoch.number(), writes, out.toArrayCopy());
+    }
+
+    /** Drops what is kept only for speed, if it is not in use or there is no room. */
+    void dropUnused() {
+        columns.dropUnused();
+        if (room.isOverdrawn()) {
+            slotsByPart.clear();
+        }
     }
 
     /** What it takes of the heap, without its columns. */

@@ -20,15 +20,17 @@ record OrderChoice(Map<Shape, Double> scans, double rows, ToDoubleFunction<Colum
     private static final int CANDIDATES = 6;
 
     /** Replicas see different scans, and must not take turns to undo each other's order. */
-    private static final double GAIN_WORTH_A_CHANGE = 2;
+    private static final double GAIN_WORTH_AN_EPOCH = 2;
+
+    private static final double GAIN_WORTH_A_CHANGE = 1.1;
 
     /** What any set takes, whatever its order. It keeps a gain of a few bytes from counting. */
     private static final double BITS_PER_SET = 4096;
 
     /** The current order, unless another is much better. */
-    List<Column> after(List<Column> current) {
+    List<Column> after(List<Column> current, boolean sortsAnyway) {
         List<Column> best = best();
-        if (bitsIn(current) <= GAIN_WORTH_A_CHANGE * bitsIn(best)) {
+        if (bitsIn(current) <= (sortsAnyway ? GAIN_WORTH_A_CHANGE : GAIN_WORTH_AN_EPOCH) * bitsIn(best)) {
             return current;
         }
         // Further columns cost these scans nothing, and may serve others.

@@ -68,8 +68,17 @@ final class OrderedColumns {
         }
     }
 
+    /** Extends those that are laid out, so that a replica which gets no scans is ready for them. */
+    void catchUp(NumberedReader reader) {
+        for (Holder holder : byColumn.values()) {
+            if (holder.ordered != null) {
+                holder.extend(reader);
+            }
+        }
+    }
+
     void dropUnused() {
-        boolean crowded = room.usedBytes() > room.budgetBytes() / 2;
+        boolean crowded = room.isCrowded();
         for (Holder holder : byColumn.values()) {
             if (room.isOverdrawn()
                     || room.tick() - holder.usedAtTick > (crowded ? TICKS_UNTIL_SPARE : TICKS_UNTIL_IDLE)) {

@@ -94,8 +94,9 @@ final class Renewal {
             nextTryTick = room.tick() + ticksAfterLoss;
         }
         ticksAfterLoss = lost ? 2 * ticksAfterLoss : LEAST_TICKS;
-        List<Column> order = demand.orderAfter(epoch.order(), reader);
-        return lost || !order.equals(epoch.order()) || reader.seqNo() - epoch.seqNo() >= writesAllowed(epoch)
+        boolean due = lost || reader.seqNo() - epoch.seqNo() >= writesAllowed(epoch);
+        List<Column> order = demand.orderAfter(epoch.order(), due, reader);
+        return due || !order.equals(epoch.order())
                 ? Optional.of(new Wish(new Write.Renumber(key, order, epoch.number()), lost))
                 : Optional.empty();
     }

@@ -31,8 +31,14 @@ final class Room {
         return usedBytes.get();
     }
 
+    /** Whether what is kept only for speed should go soon. */
+    boolean isCrowded() {
+        return usedBytes() > budgetBytes() / 2;
+    }
+
+    /** By more than what grows beside a sort that has taken all the room. */
     boolean isOverdrawn() {
-        return usedBytes() > budgetBytes();
+        return usedBytes() > budgetBytes() + budgetBytes() / 4;
     }
 
     boolean tryCharge(long bytes) {

@@ -204,7 +204,7 @@ public final class ShardNumberings implements AutoCloseable {
         long bytes = 0;
         for (LocalEpoch copy : all()) {
             copy.follow();
-            copy.numbering().ifPresent(numbering -> numbering.columns().dropUnused());
+            copy.keepUpColumns();
             long own = copy.numbering().map(Numbering::bytes).orElse(0L);
             if (isReplaced(copy) || (room.isOverdrawn() && own > SMALL_BYTES)) {
                 copy.drop();

@@ -1,0 +1,392 @@
+package io.cutline.shard.store;
+
+import static io.cutline.shard.store.OneShard.COLUMNS;
+import static io.cutline.shard.store.OneShard.N;
+import static io.cutline.shard.store.OneShard.document;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import io.cutline.shard.numbering.Extent;
+import io.cutline.shard.numbering.KnownNumbers.Verdict;
+import io.cutline.shard.numbering.NumberSet;
+import io.cutline.shard.numbering.NumberingName;
+import io.cutline.shard.numbering.Renumbering;
+import io.cutline.shard.numbering.Selection;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NumberingTest {
+    private static final Column KEY = COLUMNS.get(1);
+    private static final Column BY_N = COLUMNS.get(2);
+
+    @TempDir
+    Path root;
+
+    private final Queue<Write.Renumber> proposals = new ArrayDeque<>();
+    private NumberedCopy copy;
+
+    @BeforeEach
+    void open() throws IOException {
+        copy = new NumberedCopy(root.resolve("first"), OneShard.ROOMY, proposals);
+    }
+
+    @AfterEach
+    void close() {
+        copy.close();
+        assertThat(copy.numberings().bytes()).isZero();
+    }
+
+    private List<WriteResult> apply(Write... writes) throws IOException {
+        return copy.shard.apply(
+                new Shard.Stamp(copy.shard.appliedLogIndex() + 1, 1, 0), OneShard.MAPPING, List.of(writes));
+    }
+
+    private void apply(int count, IntFunction<Write> write) throws IOException {
+        apply(IntStream.range(0, count).mapToObj(write).toArray(Write[]::new));
+    }
+
+    private void renumber(long replaces) throws IOException {
+        assertThat(apply(new Write.Renumber(KEY, List.of(BY_N), replaces)))
+                .hasOnlyElementsOfType(WriteResult.Unchanged.class);
+        copy.background.runAll();
+    }
+
+    private static Write delete(String id) {
+        return new Write.Delete(id, Optional.empty());
+    }
+
+    private static Expr n(Op op, long value) {
+        return Exprs.compare(op, N, new Expr.Literal(Type.BIGINT, value));
+    }
+
+    private Selection select(Column key, long seqNo, Expr filter, Integer... output) {
+        try (ShardReader reader = Scans.open(copy.shard, seqNo)) {
+            return select(key, reader, filter, output);
+        }
+    }
+
+    private Selection select(Column key, ShardReader reader, Expr filter, Integer... output) {
+        return copy.numberings()
+                .scanner(OneShard.INDEX, key, new ScanSpec(COLUMNS, filter, List.of(), List.of(output)))
+                .select(List.of(reader), MemoryAccount.small());
+    }
+
+    private Selection select(Expr filter, Integer... output) {
+        return select(KEY, copy.shard.maxSeqNo(), filter, output);
+    }
+
+    private NumberSet set(Expr filter) {
+        return setAt(copy.shard.maxSeqNo(), filter);
+    }
+
+    private NumberSet setAt(long seqNo, Expr filter) {
+        return select(KEY, seqNo, filter).sets().getFirst();
+    }
+
+    private Extent extent() {
+        return set(Expr.TRUE).extent();
+    }
+
+    private LearntKeys learn(NumberingName name) {
+        LearntKeys learnt = new LearntKeys(name);
+        learnt.add(
+                copy.numberings().spell(copy.shard, name, 0, Integer.MAX_VALUE).orElseThrow(), Type.TEXT);
+        return learnt;
+    }
+
+    /** Scans once a second, and logs whatever is proposed. Gives those entries. */
+    private List<Write.Renumber> scanFor(int seconds, Column key, Expr filter) throws IOException {
+        Queue<Write.Renumber> logged = new ArrayDeque<>();
+        for (int second = 0; second < seconds; second++) {
+            select(key, copy.shard.maxSeqNo(), filter);
+            copy.pass(1);
+            while (!proposals.isEmpty()) {
+                logged.add(proposals.element());
+                apply(proposals.remove());
+            }
+        }
+        return List.copyOf(logged);
+    }
+
+    @Test
+    void aRowKeepsItsNumberWhileItKeepsItsKeyAndANumberSpellsOneKeyForEver() throws IOException {
+        Write keyless = new Write.Index("d", "{\"n\": 4}".getBytes(StandardCharsets.UTF_8), Optional.empty());
+        apply(document("a", "shared", 3), document("b", "shared", 2), document("c", "", 1), keyless);
+        renumber(0);
+        long before = copy.shard.maxSeqNo();
+        apply(document("a", "shared", 9), document("b", "moved", 9), delete("c"), document("c", "", 9));
+
+        assertThat(set(n(Op.EQ, 9)).numbers()).containsExactly(2, 4, 5);
+        assertThat(set(Expr.TRUE).numbers()).containsExactly(2, 3, 4, 5);
+        assertThat(setAt(before, Expr.TRUE).numbers()).containsExactly(0, 1, 2, 3);
+        assertThat(learn(extent().name()).keys()).containsExactly("", "shared", "shared", null, "moved", "");
+    }
+
+    @Test
+    void aNodeIsBehindOnlyForASetThatHasANumberItLacks() throws IOException {
+        apply(document("a", 1));
+        renumber(0);
+        LearntKeys learnt = learn(extent().name());
+        apply(document("b", 2));
+
+        assertThat(learnt.known().check(set(n(Op.EQ, 1)).extent())).isEqualTo(Verdict.KNOWN);
+        assertThat(learnt.known().check(set(n(Op.EQ, 2)).extent())).isEqualTo(Verdict.BEHIND);
+        try (ShardReader reader = Scans.open(copy.shard, 1)) {
+            assertThat(copy.numberings().extent(reader, KEY).map(learnt.known()::check))
+                    .contains(Verdict.BEHIND);
+        }
+    }
+
+    @Test
+    void numbersThatAreGivenAgainAfterALossDifferByTheirDigest() throws IOException {
+        apply(document("a", 1));
+        renumber(0);
+        copy.shard.commit();
+        apply(document("b", "lost", 2));
+        LearntKeys learnt = learn(extent().name());
+        renumber(1);
+        NumberingName lostEpoch = extent().next().orElseThrow();
+
+        copy.restartOn(copy.folder);
+        apply(document("b", "other", 2));
+        assertThat(extent().name()).isEqualTo(learnt.known().name());
+        assertThat(learnt.known().check(extent())).isEqualTo(Verdict.DIFFERS);
+        renumber(1);
+        assertThat(learn(extent().next().orElseThrow()).keys()).containsExactly("k1", "other");
+        assertThat(copy.numberings().spell(copy.shard, lostEpoch, 0, 2)).isEmpty();
+    }
+
+    @Test
+    void anEpochIsAnnouncedThenUsedAndTheOldOneStaysWhileACutNeedsIt() throws IOException {
+        apply(document("a", "a", 1), document("b", "b", 2), document("c", "c", 3));
+        copy.shard.lease("cut", 0, Duration.ofSeconds(300));
+        renumber(0);
+        apply(delete("b"), document("a", "a", 5), document("d", "d", 0));
+        NumberingName old = extent().name();
+        renumber(1);
+
+        assertThat(extent().name()).isEqualTo(old);
+        NumberingName next = extent().next().orElseThrow();
+        Renumbering permutation =
+                copy.numberings().renumbering(copy.shard, next, 0, 99).orElseThrow();
+        assertThat(permutation.previousNumbers()).containsExactly(3, 2, 0);
+        assertThat(learn(old).known().check(permutation.previous())).isEqualTo(Verdict.KNOWN);
+
+        copy.pass(200);
+        assertThat(extent().name()).isEqualTo(next);
+        assertThat(setAt(2, Expr.TRUE).extent().name()).isEqualTo(old);
+        assertThat(select(KEY, 1, Expr.TRUE).declined()).hasSize(1);
+
+        copy.pass(200);
+        assertThat(copy.numberings().spell(copy.shard, old, 0, 1)).isEmpty();
+        assertThat(copy.epochFiles()).hasSize(1);
+    }
+
+    @Test
+    void ofTwoEntriesThatReplaceOneEpochTheSecondDoesNothing() throws IOException {
+        apply(document("a", 1));
+        renumber(0);
+        assertThat(apply(new Write.Renumber(KEY, List.of(), 0), new Write.Renumber(Column.SOURCE, List.of(), 0)))
+                .map(result -> ((WriteResult.Failed) result).code())
+                .containsExactly(ErrorCode.VERSION_CONFLICT, ErrorCode.BAD_REQUEST);
+        copy.pass(20);
+        assertThat(extent().name().epoch()).isOne();
+        assertThat(copy.shard.maxSeqNo()).isZero();
+    }
+
+    @Test
+    void aNewReplicaAnswersAtOnceThoughTheRowsThatWereSortedAreGone() throws IOException {
+        apply(2000, i -> document("d" + i, "k" + i, i % 7));
+        renumber(0);
+        apply(2000, i -> document("d" + i, "k" + i % 1900, i % 5));
+        mergeAwayOldRows();
+        NumberSet before = set(n(Op.GE, 3));
+        List<Object> keys = learn(before.extent().name()).keys();
+
+        copy.restartOn(copy.copyTo(root.resolve("second")));
+        assertThat(copy.floor()).isEqualTo(copy.shard.maxSeqNo());
+        assertThat(set(n(Op.GE, 3))).usingRecursiveComparison().isEqualTo(before);
+        assertThat(learn(before.extent().name()).keys()).isEqualTo(keys).hasSize(2100);
+    }
+
+    private void mergeAwayOldRows() throws IOException {
+        copy.pass(90);
+        copy.shard.commit();
+        copy.background.runAll();
+        copy.shard.commit();
+    }
+
+    @Test
+    void aReaderThatIsOlderThanAColumnSeesRowsThatTheColumnLacks() throws IOException {
+        apply(2000, i -> document("d" + i, "k" + i, 1));
+        apply(new Write.Renumber(KEY, List.of(), 0));
+        copy.background.runAll();
+        try (ShardReader old = Scans.open(copy.shard, copy.shard.maxSeqNo())) {
+            apply(2000, i -> document("d" + i, "k" + i, 2));
+            mergeAwayOldRows();
+            assertThat(set(n(Op.EQ, 2)).size()).isEqualTo(2000);
+            assertThat(select(KEY, old, n(Op.EQ, 1)).size()).isEqualTo(2000);
+        }
+    }
+
+    @Test
+    void anEpochThatWaitsToBeSortedKeepsItsRowsThroughMergesAndARestart() throws IOException {
+        apply(2000, i -> document("d" + i, i));
+        apply(new Write.Renumber(KEY, List.of(BY_N), 0));
+        apply(1999, i -> delete("d" + i));
+        copy.background.pass(100);
+        copy.shard.commit();
+        copy.restartOn(copy.folder);
+        copy.pass(100);
+
+        assertThat(set(Expr.TRUE).numbers()).containsExactly(1999);
+        assertThat(copy.floor()).isEqualTo(copy.shard.maxSeqNo());
+    }
+
+    @Test
+    void aDamagedFileDeclinesAndLeadsToANewEpoch() throws IOException {
+        apply(100, i -> document("d" + i, i));
+        renumber(0);
+        copy.shard.commit();
+        NumberedCopy.flipBit(copy.epochFiles().getFirst(), 0.5);
+        copy.restartOn(copy.folder);
+
+        assertThat(select(Expr.TRUE).declined()).hasSize(1);
+        assertThat(scanFor(10, KEY, Expr.TRUE)).hasSize(1);
+        assertThat(set(Expr.TRUE).size()).isEqualTo(100);
+    }
+
+    @Test
+    void filesStayWhileTheyAreBeingCopied() throws IOException {
+        apply(document("a", 1));
+        renumber(0);
+        copy.shard.commit();
+        try (Shard.CommitFiles files = copy.shard.pinCommit()) {
+            renumber(1);
+            renumber(2);
+            copy.shard.commit();
+            copy.pass(5);
+            assertThat(files.names()).contains("numbering-1").allMatch(name -> Files.exists(copy.folder.resolve(name)));
+        }
+        copy.pass(1);
+        assertThat(copy.epochFiles()).hasSize(2);
+    }
+
+    @Test
+    void aColumnOfFewValuesGetsIts257th() throws IOException {
+        apply(1000, i -> document("d" + i, 10 * (i % 250)));
+        renumber(0);
+        for (int added = 1; added <= 300; added++) {
+            long value = 10L * added - 1005;
+            apply(document("new" + added, value));
+            Selection only = select(n(Op.EQ, value), 2);
+            assertThat(only.sets().getFirst().numbers()).containsExactly(999 + added);
+            assertThat(Scans.boxed(only.values())).containsExactly(List.of(value));
+            assertThat(set(n(Op.LT, 100)).size()).isEqualTo(40 + Math.min(added, 110));
+        }
+    }
+
+    @Test
+    void textThatOutgrowsItsTableIsReadFromTheRows() throws IOException {
+        apply(10, i -> document("d" + i, "k" + i % 2, i));
+        apply(new Write.Renumber(BY_N, List.of(KEY), 0));
+        copy.background.runAll();
+        String wide = "w".repeat(300);
+        apply(document("d3", wide, 3));
+
+        Expr isWide = Exprs.compare(Op.EQ, new Expr.Ref(1, Type.TEXT), new Expr.Literal(Type.TEXT, wide));
+        Selection selection = select(BY_N, copy.shard.maxSeqNo(), isWide, 1);
+        assertThat(selection.sets().getFirst().numbers()).containsExactly(6);
+        assertThat(Scans.boxed(selection.values())).containsExactly(List.of(wide));
+    }
+
+    @Test
+    void aFilterThatCanFailMeetsNoValueOfAnEndedRow() throws IOException {
+        apply(document("a", "a", 0));
+        renumber(0);
+        apply(document("a", "a", 5));
+        Expr quotient = Exprs.call(Op.DIVIDE, Type.BIGINT, new Expr.Literal(Type.BIGINT, 10L), N);
+        Expr filter = Exprs.compare(Op.EQ, quotient, new Expr.Literal(Type.BIGINT, 2L));
+
+        assertThat(Scans.boxed(select(filter, 2).values())).containsExactly(List.of(5L));
+        assertThatThrownBy(() -> setAt(0, filter)).hasMessageContaining("division by zero");
+    }
+
+    @Test
+    void theCapOnTermsHolds() {
+        ScanSpec spec = OneShard.spec(Expr.TRUE, OneShard.keys(LongStream.range(0, 1001)));
+        assertThatThrownBy(() -> copy.numberings().scanner(OneShard.INDEX, KEY, spec))
+                .isInstanceOfSatisfying(
+                        CutlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_MANY_TERMS));
+    }
+
+    @Test
+    void scansChooseTheOrderAndRenewItWhenItDriftsOrTheirFiltersChange() throws IOException {
+        apply(30_000, i -> document("d" + i, "k" + i % 3, i % 4));
+        Expr byKey = Exprs.compare(Op.EQ, new Expr.Ref(1, Type.TEXT), new Expr.Literal(Type.TEXT, "k1"));
+        assertThat(scanFor(2, Column.ID, n(Op.EQ, 1))).isEmpty();
+        assertThat(scanFor(100, Column.ID, n(Op.EQ, 1)))
+                .containsExactly(new Write.Renumber(Column.ID, List.of(BY_N), 0));
+        assertThat(bytesOf(n(Op.EQ, 2))).isLessThan(10);
+
+        apply(3500, i -> document("d" + 7 * i, "k" + 7 * i % 3, i % 4));
+        assertThat(bytesOf(n(Op.EQ, 1))).isGreaterThan(1000);
+        assertThat(scanFor(100, Column.ID, n(Op.EQ, 1)))
+                .containsExactly(new Write.Renumber(Column.ID, List.of(BY_N), 1));
+        assertThat(bytesOf(n(Op.EQ, 1))).isLessThan(10);
+
+        assertThat(bytesOf(byKey)).isGreaterThan(1000);
+        assertThat(scanFor(200, Column.ID, byKey)).hasSize(1);
+        assertThat(bytesOf(byKey) + bytesOf(n(Op.EQ, 1))).isLessThan(60);
+    }
+
+    private int bytesOf(Expr filter) {
+        return select(Column.ID, copy.shard.maxSeqNo(), filter)
+                .sets()
+                .getFirst()
+                .edgeBytes()
+                .length;
+    }
+
+    @Test
+    void aNumberingThatNobodyUsesIsNotRenewedAndInTheEndCostsNothing() throws IOException {
+        apply(document("a", 1));
+        renumber(0);
+        apply(10_000, i -> document("a", i));
+        copy.pass(100);
+        apply(10_000, i -> document("a", i));
+        copy.pass(100);
+
+        assertThat(proposals).isEmpty();
+        assertThat(copy.epochFiles()).isEmpty();
+        assertThat(copy.numberings().bytes()).isZero();
+        assertThat(copy.floor()).isEqualTo(copy.shard.maxSeqNo());
+    }
+}
