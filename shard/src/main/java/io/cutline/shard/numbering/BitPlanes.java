@@ -68,8 +68,17 @@ final class BitPlanes {
         return code;
     }
 
-    /** The slots of a word that have this code. */
-    long equalTo(int word, int code) {
+    /** The slots of its word that have the same code as this one. */
+    long sameAs(int slot) {
+        int at = (slot >>> 6) * width;
+        long differing = 0;
+        for (int bit = 0; bit < width; bit++) {
+            differing |= planes[at + bit] ^ -(planes[at + bit] >>> slot & 1);
+        }
+        return ~differing;
+    }
+
+    private long equalTo(int word, int code) {
         long differing = 0;
         for (int bit = 0; bit < width; bit++) {
             differing |= planes[word * width + bit] ^ -(long) (code >>> bit & 1);
@@ -77,57 +86,58 @@ final class BitPlanes {
         return ~differing;
     }
 
-    /** Both ends count. */
-    private long between(int word, int low, int high) {
+    private long atLeast(int word, int code) {
         long notBelow = -1;
-        long above = 0;
-        for (int bit = 0; bit < width; bit++) {
+        for (int bit = Integer.numberOfTrailingZeros(code); bit < width; bit++) {
             long plane = planes[word * width + bit];
-            notBelow = (plane & notBelow) | ((plane | notBelow) & ((low >>> bit & 1) - 1L));
-            above = (plane & above) | ((plane | above) & ((high >>> bit & 1) - 1L));
+            notBelow = (plane & notBelow) | ((plane | notBelow) & ((code >>> bit & 1) - 1L));
         }
-        return notBelow & ~above;
+        return notBelow;
     }
 
     /** Clears the bits of the slots whose codes do not pass. */
-    void keep(PassingCodes passing, long[] slots, int words) {
-        for (int from = 0; from < words; from += ZONE_WORDS) {
-            int to = Math.min(words, from + ZONE_WORDS);
-            long any = 0;
-            for (int word = from; word < to && any == 0; word++) {
-                any = slots[word];
+    void keep(PassingCodes passing, SparseBits slots) {
+        long[] before = slots.rewrite();
+        for (int chunk = 0; chunk < slots.chunks(); chunk++) {
+            long dropped = 0;
+            for (long left = slots.used(chunk); left != 0; ) {
+                int first = Long.numberOfTrailingZeros(left) & -ZONE_WORDS;
+                long words = left & ((1L << ZONE_WORDS) - 1) << first;
+                int zone = (chunk << 6 | first) / ZONE_WORDS;
+                dropped |= passing.mayHaveAny(lowest[zone], highest[zone]) ? keepInZone(passing, zone, words, before, slots) : words;
+                left ^= words;
             }
-            if (any != 0) {
-                keepInZone(passing, slots, from, to);
-            }
+            slots.drop(chunk, dropped);
         }
     }
 
-    private void keepInZone(PassingCodes passing, long[] slots, int from, int to) {
-        int least = lowest[from / ZONE_WORDS];
-        int most = highest[from / ZONE_WORDS];
-        int first = passing.rangesBelow(least);
-        int end = passing.rangesBegunBy(most);
-        if (first >= end) {
-            Arrays.fill(slots, from, to, 0);
-        } else if (passing.low(first) > least || passing.high(first) < most) {
-            for (int word = from; word < to; word++) {
-                if (slots[word] != 0) {
-                    slots[word] &= end - first > MOST_RANGES
-                            ? oneByOne(passing, word, slots[word])
-                            : inRanges(passing, first, end, most, word);
-                }
-            }
+    /** Takes some words of the zone's chunk, and gives those that have nothing left. */
+    private long keepInZone(PassingCodes passing, int zone, long words, long[] before, SparseBits slots) {
+        int first = passing.rangesBelow(lowest[zone]);
+        int end = passing.rangesBegunBy(highest[zone]);
+        long emptied = words;
+        for (long left = first < end ? words : 0; left != 0; left &= left - 1) {
+            int word = (zone * ZONE_WORDS & -Long.SIZE) | Long.numberOfTrailingZeros(left);
+            long kept = end - first > MOST_RANGES
+                    ? oneByOne(passing, word, before[word])
+                    : before[word] & inRanges(passing, first, end, zone, word);
+            slots.put(word, kept);
+            emptied ^= (kept | -kept) >>> 63 << word;
         }
+        return emptied;
     }
 
-    /** A range may reach past the codes that these planes can hold. */
-    private long inRanges(PassingCodes passing, int first, int end, int most, int word) {
+    /** An end of a range that lies outside the zone needs no test, and may be past the codes that these planes can hold. */
+    private long inRanges(PassingCodes passing, int first, int end, int zone, int word) {
         long kept = 0;
         for (int range = first; range < end; range++) {
             int low = passing.low(range);
-            int high = Math.min(most, passing.high(range));
-            kept |= low == high ? equalTo(word, low) : between(word, low, high);
+            int high = passing.high(range);
+            boolean testsLow = low > lowest[zone];
+            boolean testsHigh = high < highest[zone];
+            kept |= low == high && testsLow && testsHigh
+                    ? equalTo(word, low)
+                    : (testsLow ? atLeast(word, low) : -1) & (testsHigh ? ~atLeast(word, high + 1) : -1);
         }
         return kept;
     }

@@ -1,6 +1,7 @@
 package io.cutline.shard.numbering;
 
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.util.BitUtil;
 
@@ -14,6 +15,9 @@ final class CodeRuns implements Edges.Words {
 
     /** The lowest code, a width in bits, and how far each code is above the lowest. */
     private static final int PACKED = 2;
+
+    /** About what a run takes beyond a packed code. */
+    private static final int BITS_PER_RUN = 12;
 
     private final byte[] encoded;
     private final ByteArrayDataInput in;
@@ -35,51 +39,66 @@ final class CodeRuns implements Edges.Words {
         nextBit = (long) Byte.SIZE * in.getPosition();
     }
 
-    static byte[] encode(int[] codes, int count) {
-        Bytes runs = new Bytes();
-        runs.put(RUNS);
+    /** @param recode gives the code to write for each of these, and the same each time */
+    static byte[] encode(int[] codes, int count, IntUnaryOperator recode) {
         int lowest = Integer.MAX_VALUE;
         int highest = 0;
+        int runs = 0;
         boolean rising = true;
-        for (int from = 0; from < count; ) {
-            int differs = Arrays.mismatch(codes, from, count - 1, codes, from + 1, count);
-            int length = differs < 0 ? count - from : differs + 1;
-            runs.putCount(length);
-            runs.putCount(codes[from]);
-            lowest = Math.min(lowest, codes[from]);
-            highest = Math.max(highest, codes[from]);
-            rising &= length == 1 && codes[from] == codes[0] + from;
-            from += length;
+        for (int from = 0; from < count; from = endOfRun(codes, from, count), runs++) {
+            int code = recode.applyAsInt(codes[from]);
+            rising &= runs == 0 || code == highest + 1;
+            lowest = Math.min(lowest, code);
+            highest = Math.max(highest, code);
         }
         if (highest == 0) {
             return new byte[0];
         }
         int width = Integer.SIZE - Integer.numberOfLeadingZeros(highest - lowest);
-        if (!rising && runs.size() <= 2 * Long.BYTES + (long) count * width / Byte.SIZE) {
-            return runs.toArray();
-        }
         Bytes out = new Bytes();
-        out.put(rising ? RISING : PACKED);
-        out.putCount(lowest);
-        if (!rising) {
-            pack(codes, count, lowest, width, out);
+        if (rising && runs == count) {
+            out.put(RISING);
+            out.putCount(lowest);
+        } else if ((runs - 1L) * (BITS_PER_RUN + width) <= (long) count * width) {
+            out.put(RUNS);
+            for (int from = 0, to; from < count; from = to) {
+                to = endOfRun(codes, from, count);
+                out.putCount(to - from);
+                out.putCount(recode.applyAsInt(codes[from]));
+            }
+        } else {
+            out.put(PACKED);
+            out.putCount(lowest);
+            pack(codes, count, recode, lowest, width, out);
         }
         return out.toArray();
     }
 
-    private static void pack(int[] codes, int count, int lowest, int width, Bytes out) {
+    private static int endOfRun(int[] codes, int from, int count) {
+        if (from + 1 == count || codes[from + 1] != codes[from]) {
+            return from + 1;
+        }
+        int differs = Arrays.mismatch(codes, from, count - 1, codes, from + 1, count);
+        return differs < 0 ? count : from + differs + 1;
+    }
+
+    private static void pack(int[] codes, int count, IntUnaryOperator recode, int lowest, int width, Bytes out) {
         out.put(width);
         long held = 0;
         int bits = 0;
         for (int i = 0; i < count; i++) {
-            held |= (long) (codes[i] - lowest) << bits;
-            for (bits += width; bits >= Byte.SIZE; bits -= Byte.SIZE) {
-                out.put((int) held);
-                held >>>= Byte.SIZE;
+            long code = recode.applyAsInt(codes[i]) - (long) lowest;
+            held |= code << bits;
+            bits += width;
+            if (bits >= Long.SIZE) {
+                out.putLong(held);
+                bits -= Long.SIZE;
+                held = code >>> (width - bits);
             }
         }
-        // A whole word, since each code is read as one.
         out.putLong(held);
+        // Each code is read as a whole word.
+        out.putLong(0);
     }
 
     @Override

@@ -35,47 +35,43 @@ final class Edges {
         this.sink = sink;
     }
 
-    /** The first of the words is that of {@code firstBlock}. */
-    static byte[] encode(long[] bits, int words, int firstBlock) {
+    /** The first of its chunks stands for chunk {@code firstChunk}. */
+    static byte[] encode(SparseBits bits, int firstChunk) {
         Bytes out = new Bytes();
         long[] edges = new long[CHUNK_WORDS];
         long carry = 0;
         int last = 0;
-        for (int chunk = 0; chunk <= words; chunk += CHUNK_WORDS) {
-            int own = Math.min(CHUNK_WORDS, words - chunk);
-            long any = carry;
-            for (int i = 0; i < own; i++) {
-                any |= bits[chunk + i];
-            }
-            if (any == 0) {
-                continue;
-            }
+        for (int chunk = 0; chunk <= bits.chunks(); chunk++) {
+            long used = bits.used(chunk);
             int count = 0;
             long busy = 0;
-            for (int i = 0; i < CHUNK_WORDS; i++) {
-                long word = i < own ? bits[chunk + i] : 0;
+            // A run may end where the next word begins.
+            for (long left = used | used << 1 | carry; left != 0; left &= left - 1) {
+                int i = Long.numberOfTrailingZeros(left);
+                long word = (used >>> i & 1) == 0 ? 0 : bits.word(chunk * CHUNK_WORDS + i);
                 edges[i] = word ^ (word << 1 | carry);
                 carry = word >>> 63;
                 count += Long.bitCount(edges[i]);
                 busy |= (edges[i] | -edges[i]) >>> 63 << i;
             }
+            int block = (firstChunk + chunk) * CHUNK_WORDS;
             if (count > MOST_EDGES_IN_CHUNK) {
-                writePlain(edges, firstBlock + chunk, out);
+                writePlain(edges, busy, block, out);
                 continue;
             }
             for (; busy != 0; busy &= busy - 1) {
                 int i = Long.numberOfTrailingZeros(busy);
-                last = writeGaps(edges[i], (firstBlock + chunk + i) << 6, last, out);
+                last = writeGaps(edges[i], (block + i) << 6, last, out);
             }
         }
         return out.toArray();
     }
 
-    private static void writePlain(long[] edges, int block, Bytes out) {
+    private static void writePlain(long[] edges, long busy, int block, Bytes out) {
         out.put(PLAIN);
         out.putCount(block);
-        for (long word : edges) {
-            out.putLong(word);
+        for (int i = 0; i < CHUNK_WORDS; i++) {
+            out.putLong(edges[i] & -(busy >>> i & 1));
         }
     }
 

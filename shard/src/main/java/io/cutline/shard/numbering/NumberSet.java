@@ -3,6 +3,7 @@ package io.cutline.shard.numbering;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Some numbers of one shard, each with a code, as bytes that can be passed on unopened.
@@ -22,13 +23,13 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
      * @param codes one for each number, and none negative
      */
     public static NumberSet of(Extent extent, int[] numbers, int[] codes) {
-        int firstBlock = numbers.length == 0 ? 0 : numbers[0] >>> 6;
-        long[] bits = new long[numbers.length == 0 ? 0 : (numbers[numbers.length - 1] >>> 6) + 1 - firstBlock];
+        int firstChunk = numbers.length == 0 ? 0 : numbers[0] >>> 12;
+        SparseBits bits = new SparseBits();
+        bits.reset(numbers.length == 0 ? 0 : (numbers[numbers.length - 1] >>> 6) + 1 - (firstChunk << 6));
         for (int number : numbers) {
-            bits[(number >>> 6) - firstBlock] |= 1L << number;
+            bits.add(number - (firstChunk << 12));
         }
-        return new NumberSet(
-                extent, numbers.length, Edges.encode(bits, bits.length, firstBlock), CodeRuns.encode(codes, codes.length));
+        return new NumberSet(extent, numbers.length, Edges.encode(bits, firstChunk), CodeRuns.encode(codes, codes.length, IntUnaryOperator.identity()));
     }
 
     public void forEach(Sink sink) {

@@ -202,12 +202,12 @@ final class Numbering {
         return from + Codes.countThrough(step -> seqNoOfRank.applyAsLong(from + step), ranks, seqNo - 1);
     }
 
-    /** Sets the bits of the slots of some rows, which a reader in this epoch sees. */
-    void markSlots(Part part, int[] rows, int count, long[] slots) {
+    /** Sets the bits of the slots of some rows, which a reader in this epoch sees. It may change the array. */
+    void markSlots(Part part, int[] rows, int count, SparseBits slots) {
         int[] known = slotsByPart.get(part);
         if (known == null && room.isCrowded()) {
             for (int slot : slotsOf(part, Arrays.copyOf(rows, count))) {
-                slots[required(slot) >>> 6] |= 1L << slot;
+                slots.add(required(slot));
             }
             return;
         }
@@ -216,9 +216,12 @@ final class Numbering {
                     part, IntStream.range(0, part.rowsThrough(epoch.seqNo())).toArray());
             slotsByPart.put(part, known);
         }
+        // In a loop of its own, where the cache misses overlap.
         for (int i = 0; i < count; i++) {
-            int slot = rows[i] < known.length ? required(known[rows[i]]) : slotOfWrite(part.seqNo(rows[i]));
-            slots[slot >>> 6] |= 1L << slot;
+            rows[i] = rows[i] < known.length ? known[rows[i]] : slotOfWrite(part.seqNo(rows[i]));
+        }
+        for (int i = 0; i < count; i++) {
+            slots.add(required(rows[i]));
         }
     }
 

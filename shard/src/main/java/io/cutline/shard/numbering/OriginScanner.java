@@ -90,18 +90,17 @@ final class OriginScanner implements NumberScanner {
 
     private Found fetch(NumberedReader reader, int[] numbers, MemoryAccount memory) {
         int[] slots = reader.numbering().slotsOfNumbers(numbers, reader.seen());
-        int[] withRows = IntStream.range(0, slots.length)
-                .filter(place -> slots[place] != Tail.NONE)
-                .toArray();
+        int[] withRows = new int[slots.length];
+        int count = 0;
+        for (int place = 0; place < slots.length; place++) {
+            withRows[count] = place;
+            count += slots[place] == Tail.NONE ? 0 : 1;
+        }
+        int[] asked = Arrays.copyOf(withRows, count);
         int[] places = filter.flatMap(some -> some.bind(reader, memory))
-                .map(test -> Arrays.stream(withRows)
-                        .filter(place -> test.passes(slots[place]))
-                        .toArray())
-                .orElseGet(() -> pick(withRows, new SlotRows(reader, pick(slots, withRows)).passing(scan, memory)));
-        Batch rows = output.isEmpty()
-                ? new Batch(places.length, List.of())
-                : new SlotRows(reader, pick(slots, places))
-                        .read(scan, output.stream().map(Column::type).toList(), memory);
+                .map(test -> test.passing(slots, asked))
+                .orElseGet(() -> pick(asked, new SlotRows(reader, pick(slots, asked), scan, memory).passing()));
+        Batch rows = new SlotRows(reader, pick(slots, places), scan, memory).read(output);
         memory.add(rows.sizeInBytes());
         return new Found(reader.extent(), places, rows);
     }

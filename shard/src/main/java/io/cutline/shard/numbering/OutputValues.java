@@ -3,7 +3,6 @@ package io.cutline.shard.numbering;
 import com.google.common.math.LongMath;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
-import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.numbering.OrderedColumns.Ordered;
@@ -70,8 +69,15 @@ final class OutputValues {
                 : Optional.empty();
     }
 
-    List<Type> types() {
-        return columns.stream().map(Column::type).toList();
+    List<Column> columns() {
+        return columns;
+    }
+
+    /** With no columns, every number has code 0. */
+    void addEmptyRowOnce() {
+        if (rows == 0) {
+            add(new Batch(1, List.of()));
+        }
     }
 
     int rows() {
@@ -86,7 +92,7 @@ final class OutputValues {
 
     Batch build() {
         memory.add(-(long) BYTES_PER_SHARED_ROW * shared.size());
-        return Batch.concat(types(), batches);
+        return Batch.concat(columns.stream().map(Column::type).toList(), batches);
     }
 
     /** One shard's output columns. A combination has their codes as its digits. */
@@ -99,10 +105,6 @@ final class OutputValues {
             this.ordered = ordered;
             this.codes = codes;
             this.count = count;
-        }
-
-        boolean isOne() {
-            return count == 1;
         }
 
         int of(int slot) {
@@ -119,38 +121,45 @@ final class OutputValues {
             for (long left = slots; left != 0; ) {
                 int slot = word << 6 | Long.numberOfTrailingZeros(left);
                 int combination = of(slot);
-                long run = Long.lowestOneBit(left);
                 // In no useful order there are no runs to look for.
-                if (next == 0 || into[next - 1] == combination) {
-                    long same = -1;
-                    for (Ordered column : ordered) {
-                        same &= column.planes().equalTo(word, column.planes().get(slot));
-                    }
-                    run = left & (Long.lowestOneBit(left & ~same) - 1);
+                if (next == 0 || into[next - 1] != combination) {
+                    into[next++] = combination;
+                    left &= left - 1;
+                    continue;
                 }
+                long same = -1;
+                for (Ordered column : ordered) {
+                    same &= column.planes().sameAs(slot);
+                }
+                long run = left & (Long.lowestOneBit(left & ~same) - 1);
                 Arrays.fill(into, next, next + Long.bitCount(run), combination);
                 next += Long.bitCount(run);
                 left ^= run;
             }
         }
 
-        /** Replaces each combination by its row of the values. */
-        void share(int[] combinations, int size) {
+        /** Gives each combination its row of the values, and those as a set's codes. */
+        byte[] encode(int[] combinations, int size) {
             int[] rowOf = new int[count];
             Arrays.fill(rowOf, -1);
             List<List<Object>> added = new ArrayList<>();
-            for (int i = 0; i < size; i++) {
-                if (rowOf[combinations[i]] < 0) {
-                    rowOf[combinations[i]] = shared.computeIfAbsent(valuesOf(combinations[i]), values -> {
-                        added.add(values);
-                        return rows + added.size() - 1;
-                    });
+            byte[] encoded = CodeRuns.encode(combinations, size, combination -> {
+                if (rowOf[combination] < 0) {
+                    rowOf[combination] = share(combination, added);
                 }
-                combinations[i] = rowOf[combinations[i]];
-            }
+                return rowOf[combination];
+            });
             if (!added.isEmpty()) {
                 addShared(added);
             }
+            return encoded;
+        }
+
+        private int share(int combination, List<List<Object>> added) {
+            return shared.computeIfAbsent(valuesOf(combination), values -> {
+                added.add(values);
+                return rows + added.size() - 1;
+            });
         }
 
         private List<Object> valuesOf(int combination) {

@@ -25,6 +25,11 @@ final class PassingCodes {
         return codes.get(code);
     }
 
+    /** False only if no code between the two passes, both included. */
+    boolean mayHaveAny(int least, int most) {
+        return ranges > 0 && lows[0] <= most && highs[ranges - 1] >= least;
+    }
+
     int low(int range) {
         return lows[range];
     }

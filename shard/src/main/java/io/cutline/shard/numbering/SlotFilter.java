@@ -12,6 +12,7 @@ import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.numbering.OrderedColumns.Ordered;
 import io.cutline.shard.scan.PartScan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -27,9 +28,10 @@ sealed interface SlotFilter {
     /** On one shard, for one thread. */
     interface Test {
         /** Clears the bits of the slots that do not pass. */
-        void keep(long[] slots, int words);
+        void keep(SparseBits slots);
 
-        boolean passes(int slot);
+        /** Those of some rising places among these slots that pass. */
+        int[] passing(int[] slots, int[] places);
     }
 
     /** Empty if a column is not to be had in the slots' order. */
@@ -108,14 +110,25 @@ sealed interface SlotFilter {
             PassingCodes codes = new PassingCodes(passing.apply(ordered.values(), memory));
             return new Test() {
                 @Override
-                public void keep(long[] slots, int words) {
-                    Effort.spend(words);
-                    ordered.planes().keep(codes, slots, words);
+                public void keep(SparseBits slots) {
+                    Effort.spend((long) Long.SIZE * slots.chunks());
+                    ordered.planes().keep(codes, slots);
                 }
 
                 @Override
-                public boolean passes(int slot) {
-                    return codes.has(ordered.planes().get(slot));
+                public int[] passing(int[] slots, int[] places) {
+                    // The codes are fetched in a loop of their own, where the cache misses overlap.
+                    int[] found = new int[places.length];
+                    for (int i = 0; i < places.length; i++) {
+                        found[i] = ordered.planes().get(slots[places[i]]);
+                    }
+                    int kept = 0;
+                    for (int i = 0; i < places.length; i++) {
+                        if (codes.has(found[i])) {
+                            found[kept++] = places[i];
+                        }
+                    }
+                    return Arrays.copyOf(found, kept);
                 }
             };
         }
@@ -135,18 +148,17 @@ sealed interface SlotFilter {
             ranked.sort((one, other) -> Integer.compare(rank(one, order), rank(other, order)));
             return each(ranked, filter -> filter.bind(reader, memory)).map(tests -> new Test() {
                 @Override
-                public void keep(long[] slots, int words) {
-                    tests.forEach(test -> test.keep(slots, words));
+                public void keep(SparseBits slots) {
+                    tests.forEach(test -> test.keep(slots));
                 }
 
                 @Override
-                public boolean passes(int slot) {
+                public int[] passing(int[] slots, int[] places) {
+                    int[] left = places;
                     for (Test test : tests) {
-                        if (!test.passes(slot)) {
-                            return false;
-                        }
+                        left = test.passing(slots, left);
                     }
-                    return true;
+                    return left;
                 }
             });
         }
@@ -170,22 +182,23 @@ sealed interface SlotFilter {
         public Optional<Test> bind(NumberedReader reader, MemoryAccount memory) {
             return each(filters, filter -> filter.bind(reader, memory)).map(tests -> new Test() {
                 @Override
-                public void keep(long[] slots, int words) {
-                    long[] any = new long[words];
-                    long[] some = new long[words];
+                public void keep(SparseBits slots) {
+                    SparseBits any = new SparseBits();
+                    SparseBits some = new SparseBits();
+                    any.reset(slots.chunks() * Long.SIZE);
                     for (Test test : tests) {
-                        System.arraycopy(slots, 0, some, 0, words);
-                        test.keep(some, words);
-                        for (int word = 0; word < words; word++) {
-                            any[word] |= some[word];
-                        }
+                        some.copyFrom(slots);
+                        test.keep(some);
+                        some.forEachFrom(0, any::add);
                     }
-                    System.arraycopy(any, 0, slots, 0, words);
+                    slots.copyFrom(any);
                 }
 
                 @Override
-                public boolean passes(int slot) {
-                    return tests.stream().anyMatch(test -> test.passes(slot));
+                public int[] passing(int[] slots, int[] places) {
+                    BitSet any = new BitSet();
+                    tests.forEach(test -> Arrays.stream(test.passing(slots, places)).forEach(any::set));
+                    return any.stream().toArray();
                 }
             });
         }

@@ -47,13 +47,18 @@ public record Spelling(NumberingName name, int from, int[] lengths, byte[] bytes
                 keys.addNull();
                 continue;
             }
-            switch (type.storage()) {
-                case LONG -> keys.addLong(codeAt(bytes, offset));
-                case DOUBLE -> keys.addDouble(Coding.toDouble(codeAt(bytes, offset)));
-                case OBJECT -> keys.add(new String(bytes, offset, length, StandardCharsets.UTF_8));
-            }
+            add(type, bytes, offset, length, keys);
             offset += length;
         }
         return keys.build();
+    }
+
+    /** For a key that is not NULL. */
+    static void add(Type type, byte[] bytes, int offset, int length, VectorBuilder into) {
+        switch (type.storage()) {
+            case LONG -> into.addLong(codeAt(bytes, offset));
+            case DOUBLE -> into.addDouble(Coding.toDouble(codeAt(bytes, offset)));
+            case OBJECT -> into.add(new String(bytes, offset, length, StandardCharsets.UTF_8));
+        }
     }
 }

@@ -21,12 +21,12 @@ import java.util.function.LongConsumer;
 public final class PartScan {
     private final IntFunction<SharedField> fields;
     private final Filter filter;
-    private final List<Integer> output;
+    private final Function<Column, SharedField> sharedFields;
 
     public PartScan(ScanSpec spec, Function<Column, SharedField> sharedFields) {
         this.fields = position -> sharedFields.apply(spec.columns().get(position));
         this.filter = Filter.of(spec, fields);
-        this.output = spec.output();
+        this.sharedFields = sharedFields;
     }
 
     /** The values that pass a condition on one column, of which NULL is none. */
@@ -87,9 +87,9 @@ public final class PartScan {
         });
     }
 
-    /** Gives the output of such rows, in order, whether or not they pass. */
-    public void read(ShardReader reader, long[] seqNos, MemoryAccount memory, Consumer<Batch> out) {
-        BatchBuilder page = new BatchBuilder(output.stream().map(fields::apply).toList(), memory);
+    /** Gives some columns of such rows, in order, whether or not they pass. */
+    public void read(ShardReader reader, long[] seqNos, List<Column> columns, MemoryAccount memory, Consumer<Batch> out) {
+        BatchBuilder page = new BatchBuilder(columns.stream().map(sharedFields).toList(), memory);
         forEachRun(
                 reader,
                 seqNos,

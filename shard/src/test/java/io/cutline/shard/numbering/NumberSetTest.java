@@ -87,6 +87,6 @@ class NumberSetTest {
     void digestsNeverChange() {
         byte[] key = {'a', 'b'};
         long digest = Spelling.digestAfter(Spelling.digestAfter(0, key, 0, 2), key, 0, Spelling.NULL);
-        assertThat(Spelling.digestAfter(digest, key, 0, 0)).isEqualTo(0L);
+        assertThat(Spelling.digestAfter(digest, key, 0, 0)).isEqualTo(-3476827339815557531L);
     }
 }

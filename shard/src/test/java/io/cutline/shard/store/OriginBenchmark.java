@@ -162,6 +162,13 @@ final class OriginBenchmark {
     /** Runs the mix until every shard has asked for a new epoch, and answers in it. */
     private void renumber(String what) {
         shards.forEach(shard -> shard.order = null);
+        // An hour is not quite enough drift for every shard.
+        shards.forEach(shard -> shard.write(3 * WRITES_A_MINUTE));
+        // The store forgets the timed queries, which are not in the shares of the mix.
+        for (int second = 0; second < 3100; second++) {
+            background.pass(1);
+            background.runAll();
+        }
         renumbers = true;
         long nanos = 0;
         for (int settled = 0; settled < 12; ) {
