@@ -104,7 +104,9 @@ final class BitPlanes {
                 int first = Long.numberOfTrailingZeros(left) & -ZONE_WORDS;
                 long words = left & ((1L << ZONE_WORDS) - 1) << first;
                 int zone = (chunk << 6 | first) / ZONE_WORDS;
-                dropped |= passing.mayHaveAny(lowest[zone], highest[zone]) ? keepInZone(passing, zone, words, before, slots) : words;
+                dropped |= passing.mayHaveAny(lowest[zone], highest[zone])
+                        ? keepInZone(passing, zone, words, before, slots)
+                        : words;
                 left ^= words;
             }
             slots.drop(chunk, dropped);

@@ -29,7 +29,11 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
         for (int number : numbers) {
             bits.add(number - (firstChunk << 12));
         }
-        return new NumberSet(extent, numbers.length, Edges.encode(bits, firstChunk), CodeRuns.encode(codes, codes.length, IntUnaryOperator.identity()));
+        return new NumberSet(
+                extent,
+                numbers.length,
+                Edges.encode(bits, firstChunk),
+                CodeRuns.encode(codes, codes.length, IntUnaryOperator.identity()));
     }
 
     public void forEach(Sink sink) {

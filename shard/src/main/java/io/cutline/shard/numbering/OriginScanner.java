@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Filters columns in the slots' order where it can, and otherwise the shard's parts. */
 final class OriginScanner implements NumberScanner {

@@ -66,7 +66,10 @@ final class Selector implements AutoCloseable {
             test.get().keep(bits);
         } else {
             bits.reset(visible.length);
-            scan.find(reader.reader(), memory, (part, rows, count) -> reader.numbering().markSlots(part, rows, count, bits));
+            scan.find(
+                    reader.reader(),
+                    memory,
+                    (part, rows, count) -> reader.numbering().markSlots(part, rows, count, bits));
         }
     }
 
@@ -106,7 +109,8 @@ final class Selector implements AutoCloseable {
         bits.forEachFrom(0, (word, numbers) -> {
             ranks[word] = rank;
             if (word <= lastSorted) {
-                combinations.ofWord(word, word < lastSorted ? numbers : numbers & ((1L << seen.sorted()) - 1), codes, rank);
+                combinations.ofWord(
+                        word, word < lastSorted ? numbers : numbers & ((1L << seen.sorted()) - 1), codes, rank);
             }
             rank += Long.bitCount(numbers);
         });

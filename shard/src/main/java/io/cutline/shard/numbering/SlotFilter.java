@@ -197,7 +197,8 @@ sealed interface SlotFilter {
                 @Override
                 public int[] passing(int[] slots, int[] places) {
                     BitSet any = new BitSet();
-                    tests.forEach(test -> Arrays.stream(test.passing(slots, places)).forEach(any::set));
+                    tests.forEach(
+                            test -> Arrays.stream(test.passing(slots, places)).forEach(any::set));
                     return any.stream().toArray();
                 }
             });

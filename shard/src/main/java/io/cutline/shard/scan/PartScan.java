@@ -88,7 +88,8 @@ public final class PartScan {
     }
 
     /** Gives some columns of such rows, in order, whether or not they pass. */
-    public void read(ShardReader reader, long[] seqNos, List<Column> columns, MemoryAccount memory, Consumer<Batch> out) {
+    public void read(
+            ShardReader reader, long[] seqNos, List<Column> columns, MemoryAccount memory, Consumer<Batch> out) {
         BatchBuilder page = new BatchBuilder(columns.stream().map(sharedFields).toList(), memory);
         forEachRun(
                 reader,

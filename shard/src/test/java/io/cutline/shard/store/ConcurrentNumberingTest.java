@@ -55,7 +55,8 @@ class ConcurrentNumberingTest {
                 ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
             shard = OneShard.open(store, folder);
             store.numberings()
-                    .proposeThrough((_, _, entry) -> CompletableFuture.runAsync(() -> apply(List.of(entry)), Runnable::run));
+                    .proposeThrough(
+                            (_, _, entry) -> CompletableFuture.runAsync(() -> apply(List.of(entry)), Runnable::run));
             Stream.generate(() -> CompletableFuture.runAsync(this::work, threads))
                     .limit(THREADS)
                     .toList()

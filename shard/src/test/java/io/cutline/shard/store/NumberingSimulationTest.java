@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
@@ -50,11 +51,13 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class NumberingSimulationTest {
     private static final int STEPS = 700;
+    private static final long ROOMY_BYTES = 2 << 20;
     private static final List<Column> KEYS = named("_id", "key", "long", "in.double");
     private static final List<Column> ORDERS = named("key", "long", "time", "in.int", "in.double", "flag", "_id");
 
     private enum Event {
         SELECTED,
+        /** Though the log had an epoch for it. */
         DECLINED,
         ANNOUNCED,
         REWOUND,
@@ -99,6 +102,7 @@ class NumberingSimulationTest {
         private final List<Entry> log = new ArrayList<>();
         private final List<ModelNumbers> epochs = new ArrayList<>();
         private final List<NumberedCopy> copies = new ArrayList<>();
+        private final List<NumberedCopy> roomy = new ArrayList<>();
         private final List<Path> oldDisks = new ArrayList<>();
         private final Deque<Write.Renumber> proposals = new ArrayDeque<>();
         private final Deque<Held> held = new ArrayDeque<>();
@@ -122,9 +126,15 @@ class NumberingSimulationTest {
                     Limits limits = new Limits(
                             64_000L << (2 * random.nextInt(6)), memtableBytes, memtableBytes, Duration.ofSeconds(20));
                     copies.add(new NumberedCopy(newFolder(), limits, proposals));
+                    if (limits.pool().child(MemoryUse.COLUMNS).limitBytes() > ROOMY_BYTES) {
+                        roomy.add(copies.getLast());
+                    }
                 }
                 for (int step = 0; step < STEPS; step++) {
                     step(pick(copies));
+                }
+                for (NumberedCopy copy : roomy) {
+                    comesToAnswer(copy, pick(keys));
                 }
             } finally {
                 held.forEach(open -> open.reader().close());
@@ -132,6 +142,22 @@ class NumberingSimulationTest {
             }
             copies.forEach(copy -> assertThat(copy.numberings().bytes()).isZero());
             IOUtils.rm(root);
+        }
+
+        /** Once the faults have stopped, a replica's own scans get it its numbers, whatever it had lost. */
+        private void comesToAnswer(NumberedCopy copy, Column key) throws IOException {
+            for (int second = 0; ; second++) {
+                catchUp(copy, log.size());
+                held.add(new Held(copy, Scans.open(copy.shard, copy.shard.maxSeqNo())));
+                if (select(held.getLast(), key)) {
+                    return;
+                }
+                assertThat(second).as("seconds without numbers").isLessThan(300);
+                copy.pass(1);
+                if (!proposals.isEmpty()) {
+                    append();
+                }
+            }
         }
 
         private void step(NumberedCopy copy) throws IOException {
@@ -273,7 +299,10 @@ class NumberingSimulationTest {
         }
 
         private boolean select(Held at) {
-            Column key = pick(keys);
+            return select(at, pick(keys));
+        }
+
+        private boolean select(Held at, Column key) {
             ScanSpec spec = anySpec();
             Selection made = at.copy()
                     .numberings()
@@ -283,7 +312,10 @@ class NumberingSimulationTest {
                     Codec.of(Selection.class).decode(Codec.of(Selection.class).encode(made));
             if (selection.sets().isEmpty()) {
                 assertThat(selection.declined()).containsExactly(at.reader().shard());
-                events.add(Event.DECLINED);
+                boolean logged = epochs.stream()
+                        .anyMatch(epoch -> epoch.key.equals(key)
+                                && epoch.seqNo <= at.reader().seqNo());
+                events.add(Event.DECLINED, logged ? 1 : 0);
                 return false;
             }
             NumberSet set = selection.sets().getFirst();

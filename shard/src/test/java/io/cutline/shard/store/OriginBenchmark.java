@@ -11,12 +11,12 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Values;
+import io.cutline.core.wire.Codec;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
-import io.cutline.core.wire.Codec;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberScanner;
 import io.cutline.shard.numbering.NumberSet;
@@ -107,7 +107,8 @@ final class OriginBenchmark {
 
         byte[] source() {
             return ("{" + (domain < 0 ? "" : "\"domain\":\"" + domainText() + "\",") + "\"name\":\"w" + words % WORDS
-                            + " w" + words / WORDS % WORDS + " w" + words / WORDS / WORDS + "\",\"country\":\"c" + country
+                            + " w" + words / WORDS % WORDS + " w" + words / WORDS / WORDS + "\",\"country\":\"c"
+                            + country
                             + "\",\"rating\":" + rating / 10.0 + ",\"category\":\"category" + category
                             + "\",\"employees\":" + employees + ",\"verified\":" + verified() + "}")
                     .getBytes(StandardCharsets.UTF_8);
@@ -153,7 +154,8 @@ final class OriginBenchmark {
         shards.parallelStream().forEach(Suppliers::load);
         store.numberings().proposeThrough((_, number, entry) -> {
             if (renumbers) {
-                shards.get(number).renumber(new Write.Renumber(entry.key(), ordering.apply(entry.order()), entry.replaces()));
+                shards.get(number)
+                        .renumber(new Write.Renumber(entry.key(), ordering.apply(entry.order()), entry.replaces()));
             }
             return CompletableFuture.completedFuture(null);
         });
@@ -262,7 +264,9 @@ final class OriginBenchmark {
     private Selection select(Query query) {
         List<ShardReader> readers = shards.stream().map(Suppliers::reader).toList();
         try {
-            return store.numberings().scanner(OneShard.INDEX, DOMAIN, query.spec()).select(readers, _ -> {});
+            return store.numberings()
+                    .scanner(OneShard.INDEX, DOMAIN, query.spec())
+                    .select(readers, _ -> {});
         } finally {
             readers.forEach(ShardReader::close);
         }
