@@ -22,7 +22,8 @@ final class BitPlanes {
     private final int[] highest;
 
     BitPlanes(int slots, int codes) {
-        int zones = Math.ceilDiv(slots, ZONE_WORDS * Long.SIZE);
+        // A bitmap of the slots has a word for the next one too.
+        int zones = slots / (ZONE_WORDS * Long.SIZE) + 1;
         width = widthFor(codes);
         planes = new long[zones * ZONE_WORDS * width];
         lowest = new int[zones];
@@ -37,10 +38,10 @@ final class BitPlanes {
     /** This, or a larger copy. */
     BitPlanes withRoomFor(int slots, int codes) {
         int words = planes.length / width;
-        if (slots <= words * Long.SIZE && widthFor(codes) == width) {
+        if (slots < words * Long.SIZE && widthFor(codes) == width) {
             return this;
         }
-        BitPlanes larger = new BitPlanes(Math.max(words * Long.SIZE, slots + slots / 32), codes);
+        BitPlanes larger = new BitPlanes(Math.max(words * Long.SIZE - 1, slots + slots / 32), codes);
         for (int word = 0; word < words; word++) {
             System.arraycopy(planes, word * width, larger.planes, word * larger.width, width);
         }

@@ -41,6 +41,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NumberingTest {
     private static final Column KEY = COLUMNS.get(1);
@@ -310,6 +312,19 @@ class NumberingTest {
             assertThat(only.sets().getFirst().numbers()).containsExactly(999 + added);
             assertThat(Scans.boxed(only.values())).containsExactly(List.of(value));
             assertThat(set(n(Op.LT, 100)).size()).isEqualTo(40 + Math.min(added, 110));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 63, 64, 1023, 1024, 4095, 4096})
+    void slotsMayEndWhereAWordAZoneOrAChunkDoes(int sorted) throws IOException {
+        apply(sorted, i -> document("d" + i, 1));
+        renumber(0);
+        for (int rows = sorted; rows < sorted + 3; rows++) {
+            assertThat(set(Expr.TRUE).numbers())
+                    .isEqualTo(IntStream.range(0, rows).toArray());
+            assertThat(select(n(Op.EQ, 1), 2).size()).isEqualTo(rows);
+            apply(document("d" + rows, 1));
         }
     }
 
