@@ -165,6 +165,10 @@ final class JoinTasks {
                 .map(NumberedRows.Wanted::field);
     }
 
+    long rowsEach() {
+        return coordinator.settings().taskRows();
+    }
+
     /** For EXPLAIN. */
     List<String> forecast(PhysicalPlan physicalPlan) {
         return Stream.concat(

@@ -37,7 +37,8 @@ record Members(Batch values, List<NumberSet> sets, int[] codeBases) {
         }
         all.sort(Comparator.comparingInt(each -> each.set.extent().name().shard()));
         return new Members(
-                Batch.concat(types, Lists.map(selections, Selection::values)),
+                Batch.concat(
+                        types, Lists.filter(Lists.map(selections, Selection::values), values -> values.rows() > 0)),
                 Lists.map(all, Based::set),
                 all.stream().mapToInt(Based::base).toArray());
     }

@@ -90,7 +90,11 @@ final class NumberedJoinRun {
     }
 
     Members select(NumberedSide side, Context context) {
-        return numbered.select(side.origin(), new ByNumbers.Select(side.key()), tableOf(side), List.of(), context);
+        Pipeline.Scan origin = side.origin();
+        var whole =
+                new Pipeline.Scan(origin.index(), origin.spec(), origin.keys(), origin.estimate(), Optional.empty());
+        var asked = new ByNumbers.Select(side.key(), origin.extent().map(Pipeline.Shards.class::cast));
+        return numbered.select(whole, asked, tableOf(side), List.of(), context);
     }
 
     /** The values of some of the driving side's members. */

@@ -138,6 +138,13 @@ final class PipelineRunner {
         if (join.isEmpty()) {
             return false;
         }
+        Optional<PartitionedJoin> large = PartitionedJoin.of(physicalPlan, pipeline, 2 * tasks.rowsEach())
+                .filter(divided -> join.get().streams()
+                        && divided.isResumable()
+                        && divided.table() == join.get().sides().getFirst().table());
+        if (large.isPresent()) {
+            return answersInParts(large.get(), out);
+        }
         Optional<Boolean> proved = top.flatMap(groups -> numbered(groups.untilSorted())
                         .map(sorted -> groups.answer(runOf(sorted, groups.untilSorted()), scans, context, out)))
                 .orElse(Optional.of(false));
@@ -148,6 +155,25 @@ final class PipelineRunner {
                 .sides()
                 .forEach(side -> freeTablesOf(
                         physicalPlan.tables().get(side.table()).pipeline().steps()));
+        return true;
+    }
+
+    /** An export takes a few of its origin's shards at a time, so that it starts at once and holds only their values. */
+    private boolean answersInParts(PartitionedJoin join, Sink out) {
+        int shards = scans.shardsOf(join.scan().index());
+        int count = (int) Math.min(shards, join.rows() / (double) tasks.rowsEach());
+        Sink merge = context.open(join.merge(), out);
+        Branch results = new Branch(merge);
+        for (int part = 0; part < count && results.wanted(); part++) {
+            PhysicalPlan task = join.task(
+                    new Pipeline.Shards(shards * part / count, shards * (part + 1) / count), Optional.empty());
+            if (part > 0) {
+                pipelinesOf(task).run(task.answer(), results);
+            } else if (!pipelinesOf(task).answersByNumbers(task.answer(), Optional.empty(), results)) {
+                return false;
+            }
+        }
+        merge.finish();
         return true;
     }
 

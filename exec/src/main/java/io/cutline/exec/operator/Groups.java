@@ -1,15 +1,23 @@
 package io.cutline.exec.operator;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.aggregate.Accumulator;
+import io.cutline.core.expr.aggregate.GroupRuns;
 import io.cutline.plan.physical.Step;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The groups of an aggregation that are in memory, and the running state of each. */
 final class Groups {
+    /** Shorter runs are not worth finding. */
+    private static final int ROWS_PER_RUN = 8;
+
+    private static final int SHORT_RUNS_TRIED = 64;
+
     private final Step.Aggregate step;
     private final int keyWidth;
     private final GroupKeys index;
@@ -72,10 +80,40 @@ final class Groups {
             merge(rows);
             return;
         }
+        GroupRuns runs = runsOf(rows);
+        if (runs != null) {
+            accumulators.forEach(accumulator -> accumulator.add(rows, runs, size()));
+            return;
+        }
         int[] groupOf = of(Batches.columns(rows, step.groupBy()));
         for (int call = 0; call < accumulators.size(); call++) {
             add(call, rows, groupOf);
         }
+    }
+
+    /** Null unless there is no key, or one of whole numbers that seldom changes from row to row. */
+    private GroupRuns runsOf(Batch rows) {
+        int count = rows.rows();
+        if (keyWidth == 0) {
+            return new GroupRuns(new int[] {0, count}, new int[1]);
+        }
+        if (keyWidth > 1
+                || !(rows.column(step.groupBy().getFirst()) instanceof LongVector key)
+                || key.nulls() != null) {
+            return null;
+        }
+        int[] starts = new int[SHORT_RUNS_TRIED + count / ROWS_PER_RUN + 2];
+        int runs = 0;
+        for (int row = 0; row < count; runs++) {
+            if (runs > SHORT_RUNS_TRIED + row / ROWS_PER_RUN) {
+                return null;
+            }
+            starts[runs] = row;
+            int same = Arrays.mismatch(key.values(), row, count - 1, key.values(), row + 1, count);
+            row = same < 0 ? count : row + same + 1;
+        }
+        starts[runs] = count;
+        return new GroupRuns(starts, index.add(new Batch(runs, List.of(key.gather(starts, runs)))));
     }
 
     /** What a partial aggregation would give if each row were a group. */

@@ -50,8 +50,23 @@ final class HashJoinOperator extends Operator {
 
     @Override
     public boolean accept(Batch input) {
-        passAlone(input, match(input));
+        int[] firstMatches = firstMatches(input);
+        if (step.pairs() && !tracksTable && residual.isEmpty() && eachHasOneMatch(firstMatches)) {
+            wanted = pass(pair(input, table.rowsAt(firstMatches, Batches.columns(input, step.keys()))));
+        } else {
+            passAlone(input, match(input, firstMatches));
+        }
         return wanted && !(filtersTable && tableMatches == tableMatched.length);
+    }
+
+    /** If so the input need not be copied. Its batch may be too long for the width of the pairs, though. */
+    private boolean eachHasOneMatch(int[] firstMatches) {
+        for (int match : firstMatches) {
+            if (match < 0 || table.nextMatch(match) >= 0) {
+                return false;
+            }
+        }
+        return firstMatches.length <= inputRows.length;
     }
 
     /** Hands on the pairs, if they are output, and says which of the input's rows matched. */

@@ -109,6 +109,9 @@ public final class JoinTable extends InMemoryTable {
         CodedText coded = codedKey(keyRows);
         int[] next = new int[rows.rows()];
         Arrays.fill(next, -1);
+        if (keys.size() == 1 && rises(keyRows.column(0))) {
+            return new JoinTable(new Chains(rows, keyColumns, Batches.range(0, rows.rows()), next), bytes, null);
+        }
         if (coded != null && CodeChains.suits(coded)) {
             int[] first = CodeChains.chain(coded, keys.getFirst().nullsMatch(), next, context.checkpoint());
             return new JoinTable(new Chains(rows, keyColumns, first, next), bytes, null);
@@ -130,6 +133,18 @@ public final class JoinTable extends InMemoryTable {
             }
         }
         return new JoinTable(new Chains(rows, keyColumns, Arrays.copyOf(first, keyCount), next), bytes, index);
+    }
+
+    /** Whether it has whole numbers that rise, as tags do. No two are then equal. */
+    private static boolean rises(Vector column) {
+        if (!(column instanceof LongVector(var _, long[] values, boolean[] nulls)) || nulls != null) {
+            return false;
+        }
+        int row = 1;
+        while (row < values.length && values[row - 1] < values[row]) {
+            row++;
+        }
+        return row >= values.length;
     }
 
     /** Null unless there is one key column, and that is coded text. */

@@ -2,18 +2,24 @@ package io.cutline.exec.task;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.wire.Tag;
+import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.List;
+import java.util.Optional;
 
 /** How a fragment's scan deals in the numbers that shards give to keys. A node that cannot do it declines. */
 public sealed interface ByNumbers {
     /** How many numbers it carries. */
     long size();
 
-    /** In place of rows, the numbers of their keys in this column. */
+    /**
+     * In place of rows, the numbers of their keys in this column.
+     *
+     * @param only if present, any other shard gives an empty set, which tells workers of its numbering
+     */
     @Tag(0)
-    record Select(Column key) implements ByNumbers {
+    record Select(Column key, Optional<Pipeline.Shards> only) implements ByNumbers {
         @Override
         public long size() {
             return 0;

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.ShardReader;
@@ -18,6 +19,8 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** The origin's part in a join by numbers: which numbers pass a filter, and their values. */
@@ -26,6 +29,8 @@ final class SelectTask extends NumbersTask {
     private static final long MANY_DOCUMENTS = 500_000;
     /** To fetch fewer numbers is not worth a second thread. */
     private static final long MANY_FETCHED = 2048;
+
+    private static final long SLICE_DOCUMENTS = 500_000;
 
     private final ByNumbers asked;
     private final List<Selection> selections = new ArrayList<>();
@@ -54,10 +59,41 @@ final class SelectTask extends NumbersTask {
                     one -> fetch(
                             scanner, one.getFirst(), byShard.get(one.getFirst().shard()), fetch.withNewer(), account));
         } else {
-            NumberScanner scanner = fragment.numberScanner(((ByNumbers.Select) asked).key());
-            readEach(ShardBatch.of(shards, 1), true, readers -> scanner.select(readers, account));
+            var select = (ByNumbers.Select) asked;
+            NumberScanner scanner = fragment.numberScanner(select.key());
+            Map<Boolean, List<Readers.Position>> wanted = shards.stream()
+                    .collect(Collectors.partitioningBy(shard -> select.only().stream()
+                            .allMatch(only -> only.has(shard.cursor().shard()))));
+            readEach(slices(wanted.get(true)), true, readers -> scanner.select(readers, account));
+            readEach(
+                    ShardBatch.of(wanted.get(false), 1, Long.MAX_VALUE),
+                    false,
+                    readers -> selectNone(readers, select.key()));
         }
         return new Outcome(List.of(), selections, bytes, rest, declined, visited);
+    }
+
+    /** The shards of a slice share the rows of their values, so there are no more slices than can run at once. */
+    private List<ShardBatch> slices(List<Readers.Position> shards) {
+        long documents = shards.stream().mapToLong(Readers.Position::documents).sum();
+        int count = Math.clamp(documents / SLICE_DOCUMENTS, 1, cpu.cores());
+        return shards.stream()
+                .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(shards.size(), count))))
+                .map(ShardBatch::new)
+                .toList();
+    }
+
+    private Selection selectNone(List<ShardReader> readers, Column key) {
+        List<NumberSet> sets = new ArrayList<>();
+        List<Integer> lacking = new ArrayList<>();
+        for (ShardReader reader : readers) {
+            fragment.numberings()
+                    .extent(reader, key)
+                    .ifPresentOrElse(
+                            extent -> sets.add(NumberSet.of(extent, new int[0], new int[0])),
+                            () -> lacking.add(reader.shard()));
+        }
+        return new Selection(new Batch(0, List.of()), sets, lacking);
     }
 
     private void readEach(List<ShardBatch> slices, boolean onIdleCores, Function<List<ShardReader>, Selection> select) {

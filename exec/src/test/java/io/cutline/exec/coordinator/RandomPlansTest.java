@@ -176,6 +176,7 @@ public class RandomPlansTest {
         RandomPlans random = new RandomPlans(new SplittableRandom(SEED + cap), List.copyOf(SIZES.keySet()), cap != 8);
         EngineSettings settings = TestCluster.settings(pageBytes)
                 .with(KeyNumbering.ON)
+                .withTaskRows(cap == 8 ? 20 : 1000)
                 .with(fanOut == 0 ? Branching.FLAT : new Branching(1, fanOut));
         Random faults = new Random(SEED);
         try (TestCluster cluster = new TestCluster(

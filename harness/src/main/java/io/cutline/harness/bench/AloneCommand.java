@@ -8,6 +8,7 @@ import io.cutline.harness.report.Spread;
 import io.cutline.harness.workload.QueryKind;
 import io.cutline.harness.workload.QueryMix;
 import io.cutline.tools.client.Addresses;
+import io.cutline.tools.client.Node;
 import io.cutline.tools.client.Router;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,10 +16,13 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,6 +56,13 @@ final class AloneCommand implements Callable<Integer> {
             description = "For so long. With 0, each connection runs one query.")
     int seconds;
 
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            description =
+                    "The cluster.json of nodes on this machine, in place of addresses. Their CPU time is then reported.")
+    Optional<Path> cluster;
+
     @Mixin
     Addresses addresses;
 
@@ -61,18 +72,33 @@ final class AloneCommand implements Callable<Integer> {
         QueryMix mix = queries.isEmpty() ? new QueryMix(records.dataset()) : new QueryMix(records.dataset(), queries);
         Queue<Sample.Join> joins = new ConcurrentLinkedQueue<>();
         Queue<Answer> answers = new ConcurrentLinkedQueue<>();
-        try (var router = new Router(addresses.nodes());
+        List<Node> nodes = cluster.map(Node::readAll).orElseGet(addresses::nodes);
+        double[] before = cpuSeconds(nodes);
+        try (var router = new Router(nodes);
                 var load = new QueryLoad(router, new QueryLoad.Settings(connections, false, false))) {
             load.runClosed(
                     new Schedule(Duration.ZERO, Duration.ofSeconds(seconds)),
                     () -> mix.draw(ThreadLocalRandom.current()),
                     new QueryLoad.Listener(joins::add, answers::add));
         }
+        double[] after = cpuSeconds(nodes);
         records.keep(List.copyOf(answers));
         for (QueryKind kind : QueryKind.values()) {
             print(kind, joins.stream().filter(join -> join.kind() == kind).toList());
         }
+        if (cluster.isPresent()) {
+            System.out.println("CPU-ms a query, by node: "
+                    + IntStream.range(0, nodes.size())
+                            .mapToObj(node -> "%.1f".formatted(1000 * (after[node] - before[node]) / joins.size()))
+                            .collect(Collectors.joining(" ")));
+        }
         return 0;
+    }
+
+    private static double[] cpuSeconds(List<Node> nodes) {
+        return nodes.stream()
+                .mapToDouble(node -> new Meter(() -> List.of(node)).nodeCpuSeconds())
+                .toArray();
     }
 
     private static void print(QueryKind kind, List<Sample.Join> joins) {

@@ -50,6 +50,9 @@ final class Generator implements AutoCloseable {
         queries = new QueryLoad(router, traffic.settings());
         log = new WriteLog(records.writeLogs());
         writes = new WriteLoad(router, writeMix, log, traffic.bulkSizes());
+        // No supplier is in two bulks at once, so the bulks must leave most of them free.
+        writes.changeSuppliers(
+                traffic.supplierChanges, Math.clamp(data.profile().suppliers() / 100 / traffic.share.of(), 1, 5000));
     }
 
     /** Offers this generator's share of the set-up's rates, through a warm-up and the timed part. */

@@ -20,6 +20,12 @@ final class TrafficOptions extends RateOptions {
     Optional<Integer> bulkSize;
 
     @Option(
+            names = "--supplier-changes",
+            paramLabel = "N",
+            description = "First changes so many suppliers, as fast as it can. An hour's worth is 3600000.")
+    long supplierChanges;
+
+    @Option(
             names = "--idle-cursors",
             paramLabel = "N",
             description = "First opens this many exports, and leaves them unread.")

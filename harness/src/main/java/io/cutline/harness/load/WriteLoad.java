@@ -6,11 +6,14 @@ import io.cutline.harness.workload.WriteMix;
 import io.cutline.tools.client.BulkClient;
 import io.cutline.tools.client.BulkClient.Outcome;
 import io.cutline.tools.client.Router;
+import io.cutline.tools.util.Threads;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -32,6 +35,7 @@ public final class WriteLoad implements AutoCloseable {
     }
 
     private static final int MOST_IN_FLIGHT = 1_000;
+    private static final int CHANGING_SENDERS = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final long LOOK_UP_SECONDS = 5;
 
@@ -62,15 +66,26 @@ public final class WriteLoad implements AutoCloseable {
         var inFlight = new InFlight(MOST_IN_FLIGHT);
         schedule.poisson(writesPerSecond.dividedBy(sizes.mean()), random, planned -> {
             int size = random.nextInt(sizes.smallest(), sizes.largest() + 1);
-            if (!inFlight.offer(() -> samples.accept(send(size, planned, schedule)))) {
+            if (!inFlight.offer(() -> samples.accept(send(mix.draw(size), planned, schedule)))) {
                 samples.accept(new Sample.Bulk(Sample.Timing.unsent(planned), "too many bulks in flight", size, 0, 0));
             }
         });
         inFlight.drain();
     }
 
-    private Sample.Bulk send(int size, long planned, Schedule schedule) {
-        List<Write> writes = mix.draw(size);
+    /** Sends about so many changes to suppliers, as fast as they are taken. */
+    public void changeSuppliers(long count, int bulkSize) {
+        var left = new AtomicLong(count);
+        var clock = new Schedule(Duration.ZERO, Duration.ZERO);
+        Threads.runAll(Collections.nCopies(CHANGING_SENDERS, () -> {
+            while (left.getAndAdd(-bulkSize) > 0) {
+                send(mix.drawSupplierChanges(bulkSize), 0, clock);
+            }
+        }));
+    }
+
+    private Sample.Bulk send(List<Write> writes, long planned, Schedule schedule) {
+        int size = writes.size();
         long sent = schedule.now();
         BulkClient.Reply reply = bulks.send(Write.ndjson(writes), writes.size());
         var timing = new Sample.Timing(reply.node(), planned, sent, schedule.now());

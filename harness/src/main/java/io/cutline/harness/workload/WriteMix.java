@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -54,12 +55,21 @@ public final class WriteMix {
     }
 
     public synchronized List<Write> draw(int count) {
+        return draw(count, this::draw);
+    }
+
+    /** As {@link #draw(int)}, of the changes to suppliers alone. */
+    public synchronized List<Write> drawSupplierChanges(int count) {
+        return draw(count, this::freeSupplierChange);
+    }
+
+    private List<Write> draw(int count, Supplier<Optional<Write>> source) {
         while (isDeleted(oldestOrder)) {
             oldestOrder++;
         }
         List<Write> writes = new ArrayList<>(count);
         while (writes.size() < count) {
-            draw().ifPresent(write -> {
+            source.get().ifPresent(write -> {
                 busy(write).add(share.slot(write.id()));
                 writes.add(write);
             });
@@ -89,6 +99,10 @@ public final class WriteMix {
         if (lot < 0.95) {
             return liveOrder(oldestOrder).map(id -> Write.delete(Table.ORDERS, id));
         }
+        return freeSupplierChange();
+    }
+
+    private Optional<Write> freeSupplierChange() {
         return Optional.of(supplierChange()).filter(write -> !busySuppliers.contains(share.slot(write.id())));
     }
 

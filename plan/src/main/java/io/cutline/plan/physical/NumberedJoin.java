@@ -257,9 +257,9 @@ public record NumberedJoin(
                 || (step instanceof Step.Probe probe && probe.tracksTable() && !probe.pairs());
     }
 
-    /** Whether it reads all of an index, with a filter that a shard takes in one piece. */
+    /** Whether it reads whole shards, with a filter that a shard takes in one piece. */
     private static boolean isWhole(Pipeline.Scan scan, Facts facts) {
-        return scan.extent().isEmpty()
+        return !(scan.extent().orElse(null) instanceof Pipeline.Rest)
                 && scan.spec().since().isEmpty()
                 && scan.spec().mostTerms() <= facts.maxTerms(scan);
     }

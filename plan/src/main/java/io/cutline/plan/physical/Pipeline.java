@@ -44,7 +44,11 @@ public record Pipeline(Source source, List<Step> steps) {
 
     /** Those from {@code from}, and below {@code to}. */
     @Tag(0)
-    public record Shards(int from, int to) implements Extent {}
+    public record Shards(int from, int to) implements Extent {
+        public boolean has(int shard) {
+            return shard >= from && shard < to;
+        }
+    }
 
     /**
      * What lies beyond these cursors. Such a scan may stop early, and another node may go on from where it did. So its keys

@@ -52,6 +52,11 @@ public interface Accumulator {
     /** Adds each row that the call's filter admits to the group {@code groups[row]}. A group of -1 skips its row. */
     void add(Batch input, int[] groups, int groupCount);
 
+    /** As {@link #add}, for rows whose groups come in long runs. */
+    default void add(Batch input, GroupRuns runs, int groupCount) {
+        add(input, runs.ofEachRow(), groupCount);
+    }
+
     /** Adds each row of another accumulator's state to the group {@code groups[row]}, or to none for -1. */
     void merge(List<Vector> state, int[] groups, int groupCount);
 

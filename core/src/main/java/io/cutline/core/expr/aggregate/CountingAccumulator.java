@@ -32,6 +32,11 @@ abstract class CountingAccumulator implements Accumulator {
     /** Takes the rows whose group is not -1. Each stands for at least one value. */
     abstract void mergeValues(List<Vector> values, int[] groups);
 
+    /** As the other, for values of which none is NULL. */
+    void addValues(Vector values, GroupRuns runs) {
+        addValues(values, runs.ofEachRow());
+    }
+
     abstract List<Vector> values(int groupCount);
 
     /** The boxed result of a group that has at least one value. */
@@ -50,6 +55,22 @@ abstract class CountingAccumulator implements Accumulator {
             if (admitted[row] >= 0) {
                 counts[admitted[row]]++;
             }
+        }
+    }
+
+    @Override
+    public final void add(Batch input, GroupRuns runs, int groupCount) {
+        Vector values = call.args().isEmpty() ? null : input.column(call.args().getFirst());
+        if (call.filter() >= 0 || (values != null && mayHaveNulls(values))) {
+            add(input, runs.ofEachRow(), groupCount);
+            return;
+        }
+        makeRoom(groupCount);
+        if (values != null) {
+            addValues(values, runs);
+        }
+        for (int run = 0; run < runs.groups().length; run++) {
+            counts[runs.groups()[run]] += runs.starts()[run + 1] - runs.starts()[run];
         }
     }
 
@@ -116,9 +137,13 @@ abstract class CountingAccumulator implements Accumulator {
         return kept;
     }
 
+    private static boolean mayHaveNulls(Vector values) {
+        return !(values instanceof LongVector longs && longs.nulls() == null)
+                && !(values instanceof DoubleVector doubles && doubles.nulls() == null);
+    }
+
     private static int[] withoutNulls(int[] groups, Vector values) {
-        if ((values instanceof LongVector longs && longs.nulls() == null)
-                || (values instanceof DoubleVector doubles && doubles.nulls() == null)) {
+        if (!mayHaveNulls(values)) {
             return groups;
         }
         int[] kept = new int[values.size()];

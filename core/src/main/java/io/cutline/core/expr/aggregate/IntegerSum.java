@@ -31,13 +31,35 @@ final class IntegerSum extends CountingAccumulator {
         for (int row = 0; row < added.length; row++) {
             int group = groups[row];
             if (group >= 0) {
-                long sum = lows[group] + added[row];
-                if (((lows[group] ^ sum) & (added[row] ^ sum)) < 0) {
-                    wraps[group] += Long.signum(added[row]);
-                }
-                lows[group] = sum;
+                add(group, added[row]);
             }
         }
+    }
+
+    /** The halves of the values are summed apart. Those sums cannot overflow, so the loop has no branch. */
+    @Override
+    void addValues(Vector values, GroupRuns runs) {
+        long[] added = ((LongVector) values).values();
+        for (int run = 0; run < runs.groups().length; run++) {
+            long low = 0;
+            long high = 0;
+            for (int row = runs.starts()[run], end = runs.starts()[run + 1]; row < end; row++) {
+                low += added[row] & 0xFFFF_FFFFL;
+                high += added[row] >> Integer.SIZE;
+            }
+            int group = runs.groups()[run];
+            add(group, low);
+            add(group, high << Integer.SIZE);
+            wraps[group] += (high - (int) high) >> Integer.SIZE;
+        }
+    }
+
+    private void add(int group, long value) {
+        long sum = lows[group] + value;
+        if (((lows[group] ^ sum) & (value ^ sum)) < 0) {
+            wraps[group] += Long.signum(value);
+        }
+        lows[group] = sum;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
@@ -12,6 +13,7 @@ import io.cutline.core.expr.AggregateCall.Kind;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -99,5 +101,22 @@ class AccumulatorTest {
             whole.merge(part.state(GROUPS), IntStream.range(0, GROUPS).toArray(), GROUPS);
         }
         return whole.result(GROUPS);
+    }
+
+    @Test
+    void runsOfRowsSumAsTheRowsDoOneByOne() {
+        Random values = new Random(1);
+        var sum = new AggregateCall(AggregateCall.Kind.SUM, Type.NUMERIC, List.of(0), false, -1);
+        Accumulator byRuns = Accumulator.of(sum, List.of(Type.BIGINT));
+        Accumulator byRows = Accumulator.of(sum, List.of(Type.BIGINT));
+        GroupRuns runs = new GroupRuns(new int[] {0, 1, 1, 40, 100}, new int[] {1, 0, 0, 1});
+        for (long sign : new long[] {0, Long.MIN_VALUE, Long.MIN_VALUE, 0, 0}) {
+            long[] added = values.longs(100).map(value -> value >>> 1 | sign).toArray();
+            Batch rows = new Batch(added.length, List.of(new LongVector(Type.BIGINT, added, null)));
+            byRuns.add(rows, runs, 2);
+            byRows.add(rows, runs.ofEachRow(), 2);
+            assertThat(byRuns.result(2).get(0)).isEqualTo(byRows.result(2).get(0));
+            assertThat(byRuns.result(2).get(1)).isEqualTo(byRows.result(2).get(1));
+        }
     }
 }
