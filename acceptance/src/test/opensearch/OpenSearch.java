@@ -2,11 +2,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.Map;
 import org.opensearch.Version;
 import org.opensearch.common.logging.LogConfigurator;
 import org.opensearch.common.settings.Settings;
 import org.opensearch.env.Environment;
+import org.opensearch.index.mapper.MapperExtrasModulePlugin;
 import org.opensearch.node.InternalSettingsPreparer;
 import org.opensearch.node.Node;
 import org.opensearch.plugins.PluginInfo;
@@ -15,9 +17,10 @@ import org.opensearch.transport.Netty4ModulePlugin;
 /** Runs one node on loopback, in the folder given, until standard input ends. It writes its address to logs/http.ports there. */
 public final class OpenSearch {
     public static void main(String[] arguments) throws Exception {
-        String netty = Netty4ModulePlugin.class.getName();
-        var http = new PluginInfo(netty, "HTTP", "1", Version.CURRENT, "21", netty, null, List.of(), false);
-        new Node(environmentIn(Path.of(arguments[0])), List.of(http), true) {}.start();
+        List<PluginInfo> plugins = Stream.of(Netty4ModulePlugin.class.getName(), MapperExtrasModulePlugin.class.getName())
+                .map(name -> new PluginInfo(name, name, "1", Version.CURRENT, "21", name, null, List.of(), false))
+                .toList();
+        new Node(environmentIn(Path.of(arguments[0])), plugins, true) {}.start();
         System.in.readAllBytes();
         Runtime.getRuntime().halt(0);
     }

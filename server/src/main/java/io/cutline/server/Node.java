@@ -32,6 +32,7 @@ import io.cutline.server.rest.ReadyEndpoints;
 import io.cutline.server.rest.SqlEndpoint;
 import io.cutline.server.rest.TemplateEndpoints;
 import io.cutline.server.rest.UserEndpoints;
+import io.cutline.server.search.SearchEndpoints;
 import io.cutline.server.security.AuditLog;
 import io.cutline.server.security.Credentials;
 import io.cutline.server.security.Directory;
@@ -227,7 +228,10 @@ public final class Node implements AutoCloseable {
         new IndexEndpoints(cluster.catalog(), cluster.documents(), cluster.admin()).addTo(router);
         new TemplateEndpoints(cluster.catalog(), cluster.admin()).addTo(router);
         new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);
-        new DocumentEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), cuts).addTo(router);
+        var documents = new DocumentEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), cuts);
+        documents.addTo(router);
+        new SearchEndpoints(cluster.catalog(), clientSessions(directory), cluster.documents(), cuts)
+                .addTo(router, documents::count);
         new BulkEndpoint(cluster.catalog(), cluster.documents(), cluster.admin(), cuts, meters).addTo(router);
         new ConsoleEndpoints(config.name(), cuts::ageMillis).addTo(router);
         new SqlEndpoint(clientSessions(directory)).addTo(router);

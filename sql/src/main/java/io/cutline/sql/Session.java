@@ -52,7 +52,7 @@ public interface Session extends AutoCloseable {
 
     /**
      * Runs queries side by side, at one cut and with one {@code now()}. Close each result before asking for the next. The session must
-     * be idle, each call must have a statement of its own, and afterwards the session can only be closed.
+     * be idle, each call must have a statement of its own, and afterwards the session can only run more in this way, at the same cut, or be closed.
      */
     Iterator<Result> executeTogether(List<Call> queries);
 

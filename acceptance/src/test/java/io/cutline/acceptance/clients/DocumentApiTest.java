@@ -180,7 +180,7 @@ class DocumentApiTest {
             PUT    | /docs/_doc/bad?routing=r   | {}
             PUT    | /docs/_doc/bad?pipeline=p  | {}
             PUT    | /docs/_doc/bad?refresh=yes | {}
-            POST   | /docs/_count               | {"query": {"term": {"n": 1}}}
+            POST   | /docs/_count               | {"query": {"fuzzy": {"n": 1}}}
             GET    | /docs/_count?q=n:1         | ''
             POST   | /_bulk                     | ''
             """)

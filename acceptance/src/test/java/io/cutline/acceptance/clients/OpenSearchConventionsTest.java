@@ -243,7 +243,7 @@ class OpenSearchConventionsTest {
     void aPathThatNamesNoIndexIsNotTakenForOne() {
         put("/listed", "{'aliases': {'other-name': {}}}").require();
         assertThat(post("/_reindex", "{}").body()).contains("no such endpoint");
-        assertThat(rest.get("/_search").body()).contains("no such endpoint");
+        assertThat(rest.get("/_field_caps").body()).contains("no such endpoint");
         assertThat(rest.get("/_mapping").require().at("/listed/mappings").isObject())
                 .isTrue();
         assertThat(rest.delete("/other-name?ignore_unavailable=true").body()).contains("is an alias");

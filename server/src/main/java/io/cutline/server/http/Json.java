@@ -25,6 +25,11 @@ public final class Json {
             .disable(com.fasterxml.jackson.databind.cfg.JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
 
+    /** Its parsers keep none of the keys that they pass over, which would take ten times their size. */
+    public static final JsonFactory SKIMMERS = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .build();
+
     private Json() {}
 
     /** For reading one request. A factory keeps every key that its parsers have met, so clients must not share one. */

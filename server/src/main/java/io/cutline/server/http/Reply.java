@@ -22,7 +22,7 @@ public sealed interface Reply {
         }
     }
 
-    static Reply of(int status, JsonNode body) {
+    static Streamed of(int status, JsonNode body) {
         return new Streamed(status, json -> json.writeTree(body));
     }
 
@@ -30,7 +30,7 @@ public sealed interface Reply {
         return of(200, Json.object().put("acknowledged", true));
     }
 
-    static Reply error(CutlineException failure) {
+    static Streamed error(CutlineException failure) {
         ObjectNode cause = Json.object().put("type", failure.code().restType()).put("reason", failure.getMessage());
         ObjectNode error = cause.deepCopy().put("sqlstate", failure.code().sqlState());
         if (failure instanceof DetailedError detailed) {

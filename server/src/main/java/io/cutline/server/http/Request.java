@@ -44,8 +44,13 @@ public record Request(
 
     /** The body as a tree, where no body is an empty object. */
     public ObjectNode json() {
+        chargeTree();
+        return Json.parse(body, "the body");
+    }
+
+    /** For an endpoint that is about to parse the whole body. */
+    public void chargeTree() {
         int treeBytesPerByte = 16;
         memory.grow((long) treeBytesPerByte * body.length);
-        return Json.parse(body, "the body");
     }
 }

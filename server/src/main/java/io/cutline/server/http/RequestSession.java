@@ -2,6 +2,7 @@ package io.cutline.server.http;
 
 import com.google.common.collect.ImmutableMap;
 import io.cutline.core.ErrorCode;
+import io.cutline.sql.Prepared;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import java.util.Map;
@@ -19,7 +20,6 @@ public final class RequestSession implements AutoCloseable {
             "max_staleness", "cutline.max_staleness",
             "max_queue_wait", "cutline.max_queue_wait",
             "cache", "cutline.cache",
-            "time_zone", "TimeZone",
             "statement_timeout", "statement_timeout");
 
     private final Request request;
@@ -54,6 +54,12 @@ public final class RequestSession implements AutoCloseable {
     public void takeOverBody(long bytes) {
         charge(bytes);
         request.memory().close();
+    }
+
+    /** Keeps one of several statements charged while the next is read, in place of any that had its number. */
+    public void keep(int number, Prepared statement) {
+        session.forget("query " + number);
+        session.remember("query " + number, statement);
     }
 
     /** Counts so much more as the session's memory, or fails. */

@@ -2,11 +2,11 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.data.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
 import io.cutline.net.state.Admin;
@@ -16,6 +16,8 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.server.search.SourceFilter;
+import io.cutline.server.search.Targets;
 import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Version;
@@ -27,15 +29,19 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** One document at a time, and counting and refreshing. */
 public final class DocumentEndpoints {
     private static final int PIECE_BYTES = 16 << 10;
 
     private static final String REFRESH = "refresh";
-    private static final String[] READ_PARAMS = {REFRESH, "realtime", "preference"};
+    private static final String[] READ_PARAMS = Stream.concat(
+                    Stream.of(REFRESH, "realtime", "preference"), SourceFilter.PARAMS.stream())
+            .toArray(String[]::new);
 
     private static final int MAX_GETS = 10_000;
     private static final int TOMBSTONES_IN_A_PAGE = 2_000;
@@ -70,9 +76,9 @@ public final class DocumentEndpoints {
         router.needing(Right.READ).add("GET", "/{index}/_tombstones/{shard}", this::tombstones, "from_seq_no");
         router.forAnyUser().add("GET POST", "/_mget", this::getMany, READ_PARAMS);
         router.forAnyUser().add("GET POST", "/{index}/_mget", this::getMany, READ_PARAMS);
-        router.forAnyUser().add("GET POST", "/{index}/_count", this::count, "preference");
+
         router.forAnyUser().add("GET POST", "/{index}/_refresh", request -> refresh(named(request)));
-        router.forAnyUser().add("GET POST", "/_refresh", request -> refresh(all(request.caller())));
+        router.forAnyUser().add("GET POST", "/_refresh", request -> refresh(named(request)));
     }
 
     private static String[] writeParams(String... more) {
@@ -115,8 +121,10 @@ public final class DocumentEndpoints {
     private Reply get(Request request) {
         String id = Action.checkedId(request.segment("id"));
         IndexInfo index = readable(request, request.segment("index"));
-        Lookup lookup = lookUp(request, index, id).join();
-        return new Reply.Streamed(lookup instanceof Lookup.Found ? 200 : 404, json -> write(json, index, id, lookup));
+        SourceFilter filter = SourceFilter.of(request, MissingNode.getInstance());
+        Lookup lookup = lookUp(request, index, id, filter).join();
+        return new Reply.Streamed(
+                lookup instanceof Lookup.Found ? 200 : 404, json -> write(json, index, id, lookup, filter));
     }
 
     private Reply tombstones(Request request) {
@@ -151,16 +159,16 @@ public final class DocumentEndpoints {
         return index;
     }
 
-    private CompletableFuture<Lookup> lookUp(Request request, IndexInfo index, String id) {
-        // It arrives in a message, and is copied out of that.
+    private CompletableFuture<Lookup> lookUp(Request request, IndexInfo index, String id, SourceFilter filter) {
+        // It arrives in a message, and is copied out of that. A filter makes text of it, and then more text.
         return documents.get(index, id, bytes -> {
             synchronized (request.memory()) {
-                request.memory().growAtMost(2L * bytes);
+                request.memory().growAtMost((filter.keepsAll() ? 2L : 8L) * bytes);
             }
         });
     }
 
-    private record Wanted(String index, String id) {}
+    private record Wanted(String index, String id, SourceFilter filter) {}
 
     /** Each document is read as by a GET of its own, and so at its own moment. One that cannot be read fails alone. */
     private Reply getMany(Request request) {
@@ -176,8 +184,9 @@ public final class DocumentEndpoints {
                                         each.index(),
                                         name -> CompletableFuture.supplyAsync(
                                                 () -> readable(request, name), Runnable::run))
-                                .thenCompose(index -> lookUp(request, index, each.id())
-                                        .<Reply.Writer>thenApply(lookup -> out -> write(out, index, each.id(), lookup)))
+                                .thenCompose(index -> lookUp(request, index, each.id(), each.filter())
+                                        .<Reply.Writer>thenApply(
+                                                lookup -> out -> write(out, index, each.id(), lookup, each.filter())))
                                 .exceptionally(failure -> out -> write(out, each, CutlineException.of(failure))))
                         .toList();
                 // None may still be charging the request's memory if the client turns out to have gone.
@@ -196,21 +205,26 @@ public final class DocumentEndpoints {
         Json.allowOnly(body, "an _mget", "docs", "ids");
         List<Wanted> wanted = new ArrayList<>();
         for (JsonNode doc : body.path("docs")) {
-            Json.allowOnly(Json.asObject(doc, "each of docs"), "each of docs", "_index", "_id");
-            wanted.add(wanted(doc.path("_index").asText(request.segment("index")), doc.path("_id")));
+            Json.allowOnly(Json.asObject(doc, "each of docs"), "each of docs", "_index", "_id", "_source");
+            wanted.add(wanted(
+                    doc.path("_index").asText(request.segment("index")),
+                    doc.path("_id"),
+                    SourceFilter.of(request, doc.path("_source"))));
         }
-        body.path("ids").forEach(id -> wanted.add(wanted(request.segment("index"), id)));
+        body.path("ids")
+                .forEach(id -> wanted.add(
+                        wanted(request.segment("index"), id, SourceFilter.of(request, MissingNode.getInstance()))));
         if (wanted.isEmpty() || wanted.size() > MAX_GETS) {
             throw ErrorCode.BAD_REQUEST.error("an _mget must list from 1 to ", MAX_GETS, " docs or ids");
         }
         return wanted;
     }
 
-    private static Wanted wanted(String index, JsonNode id) {
+    private static Wanted wanted(String index, JsonNode id, SourceFilter filter) {
         if (index == null || !(id.isTextual() || id.isNumber())) {
             throw ErrorCode.BAD_REQUEST.error("each document of an _mget needs an index and an id");
         }
-        return new Wanted(index, Action.checkedId(id.asText()));
+        return new Wanted(index, Action.checkedId(id.asText()), filter);
     }
 
     private static void write(JsonGenerator json, Wanted wanted, CutlineException failure) throws IOException {
@@ -221,15 +235,23 @@ public final class DocumentEndpoints {
         json.writeEndObject();
     }
 
-    private static void write(JsonGenerator json, IndexInfo index, String id, Lookup lookup) throws IOException {
+    private static void write(JsonGenerator json, IndexInfo index, String id, Lookup lookup, SourceFilter filter)
+            throws IOException {
         json.writeStartObject();
         WriteJson.identity(json, index, id);
         json.writeBooleanField("found", lookup instanceof Lookup.Found);
         switch (lookup) {
             case Lookup.Found(Version version, byte[] source) -> {
                 WriteJson.version(json, version);
-                json.writeFieldName("_source");
-                writeSource(json, source);
+                if (filter.wanted()) {
+                    json.writeFieldName("_source");
+                    writeSource(
+                            json,
+                            filter.keepsAll()
+                                    ? source
+                                    : filter.apply(new String(source, StandardCharsets.UTF_8))
+                                            .getBytes(StandardCharsets.UTF_8));
+                }
             }
             case Lookup.Deleted(Version version) -> WriteJson.version(json, version);
             case Lookup.Missing _ -> {}
@@ -259,13 +281,8 @@ public final class DocumentEndpoints {
         }
     }
 
-    private Reply count(Request request) {
-        ObjectNode body = request.json();
-        Json.allowOnly(body, "a count", "query");
-        if (body.has("query") && !body.get("query").equals(Json.object().set("match_all", Json.object()))) {
-            throw ErrorCode.BAD_REQUEST.error(
-                    "_count takes no query but match_all; use SELECT count(*) with POST /_sql");
-        }
+    /** All the documents of the present. */
+    public Reply count(Request request) {
         List<IndexInfo> indices = named(request);
         long count = indices.stream()
                 .mapToLong(index -> documents.count(index).join())
@@ -288,18 +305,20 @@ public final class DocumentEndpoints {
     }
 
     private List<IndexInfo> named(Request request) {
-        String names = request.segment("index");
-        if (names.equals("_all") || names.equals("*")) {
-            return all(request.caller());
-        }
+        String names = Objects.requireNonNullElse(request.segment("index"), "_all");
         Map<String, IndexInfo> indices = new LinkedHashMap<>();
-        for (String name : names.split(",", -1)) {
-            request.caller().require(Right.READ, name);
-            membersOf(name).stream()
-                    .map(member -> readable(request, member))
-                    .forEach(index -> indices.put(index.name(), index));
+        for (String name : (names.equals("_all") ? "*" : names).split(",", -1)) {
+            named(request, name).forEach(index -> indices.put(index.name(), index));
         }
         return List.copyOf(indices.values());
+    }
+
+    private List<IndexInfo> named(Request request, String name) {
+        if (name.contains("*")) {
+            return Targets.matching(name, catalog.sync().join(), request.caller());
+        }
+        request.caller().require(Right.READ, name);
+        return membersOf(name).stream().map(member -> readable(request, member)).toList();
     }
 
     /** The indices of an alias, or else the name itself. */
@@ -310,12 +329,6 @@ public final class DocumentEndpoints {
         return named.isEmpty()
                 ? List.of(name)
                 : named.stream().map(IndexInfo::name).toList();
-    }
-
-    private List<IndexInfo> all(Caller caller) {
-        return catalog.sync().join().indices().values().stream()
-                .filter(index -> index.open() && caller.may(Right.READ, index.name()))
-                .toList();
     }
 
     private static int shards(List<IndexInfo> indices) {

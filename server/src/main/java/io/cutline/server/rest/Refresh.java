@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Waiting until SQL sees what has been written. GET and {@code _count} need no wait. */
-final class Refresh {
+/** Waiting until SQL sees what has been written. GET, and a {@code _count} of everything, need no wait. */
+public final class Refresh {
 
     private Refresh() {}
 
     /** Call it before writing, so that a bad value refuses the request while nothing has been applied. */
-    static boolean isAskedFor(Request request) {
+    public static boolean isAskedFor(Request request) {
         // Waiting gains a write that the next query sees, on any node. It is off because the reply then waits for a
         // new cut, whose usual cost was not measured. Ask for it where a query follows the write at once. See
         // journal/bug-15c-refresh-gives-up-in-silence.md.
@@ -40,7 +40,7 @@ final class Refresh {
      * Returns the indices whose writes did not become visible in time. It never throws, because they are saved either
      * way. Each index waits by itself, so that one which has lost a shard does not spoil it for the rest.
      */
-    static List<IndexInfo> await(CutService cuts, List<IndexInfo> indices) {
+    public static List<IndexInfo> await(CutService cuts, List<IndexInfo> indices) {
         List<CompletableFuture<Boolean>> waits =
                 indices.stream().map(index -> cuts.awaitVisible(List.of(index))).toList();
         return IntStream.range(0, indices.size())

@@ -32,7 +32,8 @@ import java.util.stream.IntStream;
 
 /** {@code POST /_sql}. It takes one statement, or several queries that read one cut. */
 public final class SqlEndpoint {
-    private static final String[] KEYS = RequestSession.optionsAnd("query", "params", "queries", "explain_cut");
+    private static final String[] KEYS =
+            RequestSession.optionsAnd("query", "params", "queries", "explain_cut", "time_zone");
 
     private static final int MAX_QUERIES = 100;
 
@@ -77,6 +78,9 @@ public final class SqlEndpoint {
                 own.configure(key -> Optional.of(body.path(key))
                         .filter(_ -> body.hasNonNull(key))
                         .map(JsonNode::asText));
+                if (body.hasNonNull("time_zone")) {
+                    own.session().set("TimeZone", body.get("time_zone").asText());
+                }
                 if (body.has("queries")) {
                     runTogether(own, queries, withSeqNos, json);
                 } else {
@@ -139,8 +143,7 @@ public final class SqlEndpoint {
         for (int i = 0; i < queries.size(); i++) {
             try {
                 calls.add(prepare(own, queries.get(i), digits));
-                // A name keeps it charged while the next is read.
-                own.session().remember("query " + i, calls.getLast().statement());
+                own.keep(i, calls.getLast().statement());
             } catch (CutlineException e) {
                 throw blame(e, queries, i);
             }

@@ -1,6 +1,5 @@
 package io.cutline.server.rest;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.cutline.core.ErrorCode;
@@ -16,16 +15,8 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 
-/** The envelope of an update: {@code doc}, and perhaps {@code upsert} or {@code doc_as_upsert}. */
+/** The envelope of an update: {@code doc}, and perhaps {@code upsert} or {@code doc_as_upsert}. The shard counts the documents' keys, and finds duplicates and faults of encoding. */
 final class UpdateBody {
-    /**
-     * It keeps none of the keys that it passes over, which would take ten times their size. The shard counts them, and finds
-     * duplicates and faults of encoding.
-     */
-    private static final JsonFactory SKIMMERS = JsonFactory.builder()
-            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-            .build();
-
     private UpdateBody() {}
 
     static Write.Update parse(String id, byte[] body, Optional<Write.Expected> expected) {
@@ -36,7 +27,7 @@ final class UpdateBody {
         Set<String> given = new HashSet<>();
         // A character for each byte, so that the parser's offsets are the body's.
         Reader bytes = new InputStreamReader(new ByteArrayInputStream(body), StandardCharsets.ISO_8859_1);
-        try (JsonParser parser = SKIMMERS.createParser(bytes)) {
+        try (JsonParser parser = Json.SKIMMERS.createParser(bytes)) {
             require(parser.nextToken() == JsonToken.START_OBJECT, "an update must be a JSON object");
             for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
                 require(given.add(key), "an update has the same key twice");

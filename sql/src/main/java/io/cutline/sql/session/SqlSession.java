@@ -240,9 +240,13 @@ final class SqlSession implements Session {
                 throw ErrorCode.UNSUPPORTED.error(
                         "only queries can run together, and statement ", calls.indexOf(call) + 1, " is none");
             });
-            transaction.begin();
-            transaction.assign(new Statement.Assign(Setting.TRANSACTION_ISOLATION.key, "repeatable read", true));
-            queries.holdCutFor(all);
+            if (together.isEmpty()) {
+                transaction.begin();
+                transaction.assign(new Statement.Assign(Setting.TRANSACTION_ISOLATION.key, "repeatable read", true));
+                queries.holdCutFor(all);
+            }
+            transaction.requireNotFailed();
+            together.ifPresent(SideBySide::close);
             long byRole = host.caller()
                     .limit(Limit.Resource.CONCURRENT_QUERIES)
                     .map(Limit::value)

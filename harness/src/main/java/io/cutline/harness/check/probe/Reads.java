@@ -30,6 +30,7 @@ final class Reads {
     static final String NOT_COVERED = "40001";
 
     private static final int COLUMNS = 4;
+    private static final Duration RECENT = Duration.ofSeconds(10);
     private static final int LONGEST_GAP_MILLIS = 200;
 
     static final Selection BOTH = new Selection(
@@ -43,6 +44,8 @@ final class Reads {
     private final boolean cache;
     private final AtomicLong connections = new AtomicLong();
     private final AtomicReference<Cut> lastCut = new AtomicReference<>();
+    private final AtomicReference<Recent> recent = new AtomicReference<>();
+
     /** A row comes back in many answers, and is kept once. */
     private final Map<Version, Version> rows = new ConcurrentHashMap<>();
 
@@ -58,6 +61,8 @@ final class Reads {
 
     /** @param cells the rows as text, with null for NULL */
     record Reply(Span span, Cut cut, List<List<String>> cells) {}
+
+    private record Recent(Request again, long sent) {}
 
     Reads(Notebook notebook, boolean cache) {
         this.cache = cache;
@@ -75,6 +80,14 @@ final class Reads {
         return new Request(selection, last.isPresent() ? mode : Event.Mode.REFRESH, last);
     }
 
+    /** A request for what some node has just answered, at that same cut. */
+    Optional<Request> again() {
+        return Optional.ofNullable(recent.get())
+                .filter(last -> notebook.now() - last.sent() < RECENT.toNanos())
+                .map(Recent::again)
+                .filter(request -> SELECTIONS.contains(request.selection()));
+    }
+
     long newConnection() {
         return connections.incrementAndGet();
     }
@@ -87,6 +100,13 @@ final class Reads {
     /** The body of a request to {@code /_sql}. */
     String json(String query, String freshness) {
         return Json.write(Map.of("query", query, "freshness", freshness, "cache", cache, "explain_cut", true));
+    }
+
+    /** Likewise, for several queries at one cut. */
+    String json(List<Selection> selections) {
+        var queries =
+                selections.stream().map(each -> Map.of("query", each.sql())).toList();
+        return Json.write(Map.of("queries", queries, "cache", cache, "explain_cut", true));
     }
 
     Reply ask(Statement statement, Selection selection, int node) throws SQLException {
@@ -131,6 +151,11 @@ final class Reads {
                 reference,
                 List.copyOf(versions)));
         lastCut.set(cut);
+        if (request.mode() != Event.Mode.REPEAT && cut.ageMillis() < RECENT.toMillis()) {
+            recent.set(new Recent(
+                    new Request(request.selection(), Event.Mode.REPEAT, Optional.of(cut)),
+                    reply.span().sent()));
+        }
     }
 
     private Version version(String index, List<String> cells) {

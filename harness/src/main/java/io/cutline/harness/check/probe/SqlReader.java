@@ -62,7 +62,22 @@ final class SqlReader implements Runnable {
             case LATEST -> readWith("cutline.freshness", "latest", statement, request);
             case MIN_CUT ->
                 readWith("cutline.min_cut", request.reference().orElseThrow().id(), statement, request);
-            case REPEAT -> repeat(statement, request.selection());
+            case REPEAT -> {
+                repeat(statement, request.selection());
+                recall(statement);
+            }
+        }
+    }
+
+    /** It may go backwards, so it counts as another connection's. The pause lets other nodes answer. */
+    private void recall(Statement statement) throws SQLException {
+        notebook.sleep(BACK_OFF);
+        Optional<Reads.Request> again = reads.again();
+        if (again.isPresent()) {
+            long own = connectionNumber;
+            connectionNumber = reads.newConnection();
+            readWith("cutline.cut", again.get().reference().orElseThrow().id(), statement, again.get());
+            connectionNumber = own;
         }
     }
 

@@ -1,0 +1,110 @@
+package io.cutline.acceptance.clients;
+
+import static io.cutline.acceptance.clients.SearchTwins.json;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.RestClient;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class DeleteByQueryTest {
+    private static final String OLD = json("{'query': {'range': {'n': {'lt': 250}}}}");
+
+    private final RestClient rest;
+
+    DeleteByQueryTest(LocalCluster cluster) {
+        rest = cluster.rest(0);
+    }
+
+    /** 300 documents, numbered from 0. */
+    private void create(String index) {
+        rest.put(
+                        "/" + index,
+                        json(
+                                "{'settings': {'number_of_shards': 2}, 'mappings': {'properties': {'n': {'type': 'long'}}}}"))
+                .require();
+        bulk(index, "{'index': {'_id': '%1$d'}}\n{'n': %1$d}\n");
+    }
+
+    private JsonNode bulk(String index, String item) {
+        return rest.post(
+                        "/" + index + "/_bulk",
+                        json(IntStream.range(0, 300).mapToObj(item::formatted).collect(Collectors.joining())))
+                .require();
+    }
+
+    private long count(String index) {
+        return rest.get("/" + index + "/_count").require().get("count").asLong();
+    }
+
+    /** Returns once the first batch has been deleted. */
+    private CompletableFuture<RestClient.Response> begin(String index, String params) {
+        create(index);
+        var reply = CompletableFuture.supplyAsync(
+                () -> rest.post("/" + index + "/_delete_by_query?" + params, OLD), Thread::startVirtualThread);
+        await().atMost(Duration.ofMinutes(1))
+                .pollInterval(Duration.ofMillis(10))
+                .until(() -> count(index) < 300);
+        return reply;
+    }
+
+    @Test
+    void deletesWhatHasBeenAcknowledgedAndSaysSo() {
+        create("expiry-1");
+        create("expiry-2");
+        assertThat(rest.post("/expiry-*/_delete_by_query", "{}").status()).isEqualTo(400);
+        assertThat(rest.post("/expiry-*/_delete_by_query?wait_for_completion=false", OLD)
+                        .status())
+                .isEqualTo(400);
+        assertThat(rest.post("/expiry-*/_delete_by_query?max_docs=130&scroll_size=100", OLD)
+                        .require()
+                        .get("deleted")
+                        .asInt())
+                .isEqualTo(130);
+        JsonNode report = rest.post("/expiry-*/_delete_by_query?scroll_size=100&refresh=true", OLD)
+                .require();
+        assertThat(Stream.of("total", "deleted", "version_conflicts")
+                        .map(key -> report.get(key).asInt()))
+                .containsExactly(370, 370, 0);
+        assertThat(count("expiry-*")).isEqualTo(100);
+        assertThat(rest.post("/expiry-*/_count", OLD).require().get("count").asInt())
+                .isZero();
+    }
+
+    /** Whichever of an update and a delete comes first wins, so this holds however the two interleave. */
+    @Test
+    void aDocumentThatHasChangedSinceTheCutStays() {
+        var reply = begin("renewed", "conflicts=proceed&scroll_size=5&requests_per_second=100");
+        int renewed = bulk("renewed", "{'update': {'_id': '%d'}}\n{'doc': {'n': 1000}}\n")
+                .findValues("result")
+                .size();
+        JsonNode report = reply.join().require();
+        assertThat(count("renewed")).isEqualTo(renewed);
+        assertThat(report.get("deleted").asInt()).isEqualTo(300 - renewed);
+        assertThat(report.get("version_conflicts").asInt()).isEqualTo(renewed - 50);
+    }
+
+    @Test
+    void oneThatIsCancelledSaysHowFarItGot() {
+        var reply = begin("halted", "scroll_size=10&requests_per_second=0.01");
+        JsonNode running = rest.get("/_cat/queries?format=json")
+                .require()
+                .valueStream()
+                .filter(query -> query.get("sql").asText().contains("halted"))
+                .findAny()
+                .orElseThrow();
+        rest.post("/_queries/" + running.get("id").asText() + "/_cancel", "").require();
+        assertThat(reply.join().status()).isEqualTo(503);
+        assertThat(reply.join().body()).contains("stopped after deleting 10 documents");
+        assertThat(count("halted")).isEqualTo(290);
+    }
+}

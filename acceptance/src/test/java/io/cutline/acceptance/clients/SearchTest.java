@@ -1,0 +1,210 @@
+package io.cutline.acceptance.clients;
+
+import static io.cutline.acceptance.clients.SearchTwins.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.RestClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.hc.core5.http.HttpHost;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.opensearch.client.json.jackson.JacksonJsonpMapper;
+import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.opensearch._types.FieldValue;
+import org.opensearch.client.opensearch._types.SortOrder;
+import org.opensearch.client.opensearch._types.aggregations.CalendarInterval;
+import org.opensearch.client.opensearch._types.query_dsl.Query;
+import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
+
+/** Searches, beside a real OpenSearch. {@code -Dtests.searches} and {@code -Dtests.seed} give a longer or another run. */
+@ExtendWith(SharedCluster.class)
+class SearchTest {
+    private static final long SEED = Long.getLong("tests.seed", 1);
+
+    @TempDir
+    static Path dir;
+
+    private static RealOpenSearch openSearch;
+    private static SearchTwins twins;
+    private static RestClient rest;
+
+    private final RandomSearches random = new RandomSearches(SEED);
+
+    @BeforeAll
+    static void start(LocalCluster cluster) throws IOException, InterruptedException {
+        openSearch = RealOpenSearch.start(dir);
+        rest = cluster.rest(0);
+        twins = new SearchTwins(rest, openSearch.rest(), "twin-");
+        twins.load(new RandomSearches(SEED));
+    }
+
+    @AfterAll
+    static void stop() {
+        openSearch.close();
+    }
+
+    @Test
+    void randomSearchesGetOpenSearchsAnswers() {
+        assertThat(IntStream.range(0, Integer.getInteger("tests.searches", 250))
+                        .boxed()
+                        .flatMap(i -> twins.compare(i % 3 == 0 ? "*" : "0", random.search()).stream()))
+                .isEmpty();
+    }
+
+    @Test
+    void pagesAfterOneAnotherAddUpToTheWhole() {
+        for (int i = 0; i < 20; i++) {
+            String sort = i % 2 == 0
+                    ? random.sort()
+                    : random.sort().replace("'_id'", i % 4 == 1 ? "'_doc'" : "{'_doc': 'desc'}");
+            String search = "{'_source': false, 'sort': " + sort + ", 'size': ";
+            List<JsonNode> paged = new ArrayList<>();
+            for (int page = 0; page < 7; page++) {
+                String after = paged.isEmpty()
+                        ? ""
+                        : ", \"search_after\": " + paged.getLast().get("sort");
+                rest.post("/twin-*/_search", json(search) + 70 + after + "}")
+                        .require()
+                        .at("/hits/hits")
+                        .forEach(paged::add);
+            }
+            assertThat(paged)
+                    .as(sort)
+                    .hasSize(400)
+                    .containsExactlyElementsOf(rest.post("/twin-*/_search", json(search + "400}"))
+                            .require()
+                            .at("/hits/hits"));
+        }
+    }
+
+    @Test
+    void openSearchsClientReadsTheSameFromBoth(LocalCluster cluster) throws IOException {
+        assertThat(readByClient(cluster.node(1).http()))
+                .hasSizeGreaterThan(20)
+                .isEqualTo(readByClient(openSearch.address()));
+    }
+
+    private static List<Object> readByClient(String address) throws IOException {
+        try (var transport = ApacheHttpClient5TransportBuilder.builder(HttpHost.create(URI.create("http://" + address)))
+                .setMapper(new JacksonJsonpMapper())
+                .build()) {
+            OpenSearchClient client = new OpenSearchClient(transport);
+            Query bolts =
+                    Query.of(query -> query.match(match -> match.field("t").query(FieldValue.of("bolt"))));
+            var found = client.search(
+                    search -> search.index("twin-0", "twin-1")
+                            .query(bolts)
+                            .sort(sort -> sort.field(field -> field.field("at").order(SortOrder.Desc)))
+                            .sort(sort -> sort.field(field -> field.field("_id")))
+                            .aggregations(
+                                    "k",
+                                    by -> by.terms(terms -> terms.field("k"))
+                                            .aggregations("x", of -> of.stats(stats -> stats.field("x"))))
+                            .aggregations(
+                                    "at",
+                                    by -> by.dateHistogram(
+                                            days -> days.field("at").calendarInterval(CalendarInterval.Month))),
+                    JsonNode.class);
+            List<Object> read = new ArrayList<>(List.of(
+                    found.hits().total().value(),
+                    client.count(count -> count.index("twin-1").query(bolts)).count()));
+            found.hits()
+                    .hits()
+                    .forEach(hit -> read.add(List.of(
+                            hit.index(),
+                            hit.id(),
+                            hit.source(),
+                            hit.sort().getFirst().longValue())));
+            found.aggregations()
+                    .get("k")
+                    .sterms()
+                    .buckets()
+                    .array()
+                    .forEach(bucket -> read.add(List.of(
+                            bucket.key(),
+                            bucket.docCount(),
+                            bucket.aggregations().get("x").stats().sum())));
+            found.aggregations()
+                    .get("at")
+                    .dateHistogram()
+                    .buckets()
+                    .array()
+                    .forEach(bucket -> read.add(List.of(bucket.keyAsString(), bucket.docCount())));
+            client.msearch(
+                            many -> many.searches(one -> one.header(header -> header.index("twin-0"))
+                                            .body(body -> body.query(bolts).size(0)))
+                                    .searches(one -> one.header(header -> header.index("twin-none"))
+                                            .body(body -> body)),
+                            JsonNode.class)
+                    .responses()
+                    .forEach(each -> read.add(
+                            each.isResult()
+                                    ? each.result().hits().total().value()
+                                    : each.failure().error().type()));
+            return read;
+        }
+    }
+
+    @Test
+    void searchesReadOneCutWhichCanBeReadAgain(LocalCluster cluster) {
+        rest.put("/searched", json("{'mappings': {'dynamic': true}, 'aliases': {'sought': {}}}"))
+                .require();
+        rest.put("/searched/_doc/1?refresh=true", json("{'n': 1, 'price': 1.10}"))
+                .require();
+        String cut = rest.get("/sought/_search").require().at("/cut/id").asText();
+        rest.put("/searched/_doc/1?refresh=true", json("{'n': 2}")).require();
+
+        RestClient.Response many = cluster.rest(2).post("/sought/_msearch?cut=" + cut, json("""
+                {}
+                {'_source': 'pr*'}
+
+                {'aggs': {'a': {'terms': {'field': 'n', 'order': {'none': 'asc'}}}}}
+                {'index': 'nothing-*'}
+                {}
+                {}
+                {'query': {'term': {'unseen': 1}}}
+                """));
+        assertThat(many.require().findValuesAsText("status")).containsExactly("200", "400", "200", "200");
+        assertThat(many.json().findValuesAsText("value")).containsExactly("1", "0", "0");
+        assertThat(many.body()).contains(json("'_source':{'price':1.10}"));
+        assertThat(rest.get("/searched/_doc/1?_source_excludes=n").require().get("_source"))
+                .hasToString("{}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'query': {'match': {'t': 'bolt'}}}                                              | relevance
+            {'query': {'function_score': {}}}                                                | relevance
+            {'sort': '_score'}                                                               | relevance
+            {'query': {'match_phrase': {'t': 'red bolt'}}}                                   | [match_phrase]
+            {'query': {'match': {'t': {'query': 'a', 'fuzziness': 1}}}}                      | [fuzziness]
+            {'query': {'prefix': {'t': 'bo'}}}                                               | text field [t]
+            {'query': {'bool': {'must_not': {'exists': {'field': 'loose'}}}}}                | [loose] is not mapped
+            {'query': {'term': {'n': 1e999999999}}}                                          | field [n]
+            {'query': {'term': {'k': '\\ud800'}}}                                            | surrogate
+            {'query': {'range': {'at': {'lt': 'now+999999999y'}}}}                           | is no date
+            {'query': {'term': {'lines.sku': 'a'}}}                                          | [nested] query
+            {'query': {}}                                                                    | one key
+            {'from': 9999, 'size': 2}                                                        | search_after
+            {'highlight': {}}                                                                | [highlight]
+            {'aggs': {'a': {'percentiles': {'field': 'n'}}}}                                 | [percentiles]
+            {'aggs': {'a': {'date_histogram': {'field': 'at', 'fixed_interval': '1ms'}}}}    | too many buckets
+            """)
+    void refusesByName(String search, String reason) {
+        RestClient.Response refused = rest.post("/twin-0/_search", json(search));
+        assertThat(refused.body()).contains(reason);
+        assertThat(refused.status()).isEqualTo(400);
+    }
+}

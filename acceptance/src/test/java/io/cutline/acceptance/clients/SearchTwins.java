@@ -1,0 +1,70 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.tools.client.RestClient;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The same documents in Cutline and in OpenSearch, in two indices whose names begin alike. */
+record SearchTwins(RestClient ours, RestClient theirs, String prefix) {
+    /** What differs by design. A missing value's {@code sort} is null here, and the least or the largest number there. */
+    private static final List<String> UNLIKE =
+            List.of("took", "_shards", "cut", "_score", "max_score", "sort", "terminated_early");
+
+    static String json(String singleQuoted) {
+        return singleQuoted.replace('\'', '"');
+    }
+
+    void load(RandomSearches random) {
+        for (int index = 0; index < 2; index++) {
+            String bulk = IntStream.range(200 * index, 200 * index + 200)
+                    .mapToObj(id -> "{'index': {'_id': '%d'}}\n%s\n".formatted(id, random.document()))
+                    .collect(Collectors.joining());
+            for (RestClient rest : List.of(ours, theirs)) {
+                rest.put("/" + prefix + index, json(RandomSearches.MAPPING.formatted(index == 0 ? "short" : "integer")))
+                        .require();
+                assertThat(rest.post("/" + prefix + index + "/_bulk?refresh=true", json(bulk))
+                                .require()
+                                .findValues("error"))
+                        .isEmpty();
+            }
+        }
+    }
+
+    /** Empty if both give the same answer. */
+    Optional<String> compare(String suffix, String search) {
+        String path = "/" + prefix + suffix + "/_search?typed_keys=true&allow_partial_search_results=false";
+        JsonNode expected = theirs.post(path, json(search)).json();
+        JsonNode actual = ours.post(path, json(search)).json();
+        return (expected.has("error") || actual.has("error")
+                        ? Optional.of(expected.path("error") + " and " + actual.path("error"))
+                        : difference("", expected, actual))
+                .map(found -> found + "\n  for " + suffix + " " + json(search));
+    }
+
+    private static Optional<String> difference(String path, JsonNode expected, JsonNode actual) {
+        if (expected.isObject() && actual.isObject()) {
+            return Stream.concat(expected.propertyStream(), actual.propertyStream())
+                    .map(Map.Entry::getKey)
+                    .distinct()
+                    .filter(key -> !UNLIKE.contains(key))
+                    .flatMap(key -> difference(path + "/" + key, expected.path(key), actual.path(key)).stream())
+                    .findFirst();
+        } else if (expected.isArray() && actual.isArray()) {
+            return IntStream.range(0, Math.max(expected.size(), actual.size()))
+                    .boxed()
+                    .flatMap(i -> difference(path + "/" + i, expected.path(i), actual.path(i)).stream())
+                    .findFirst();
+        }
+        boolean same = expected.isDouble() && actual.isDouble()
+                ? Math.abs(expected.asDouble() - actual.asDouble()) <= 1e-14 * Math.abs(expected.asDouble())
+                : expected.equals(actual);
+        return same ? Optional.empty() : Optional.of(path + ": expected " + expected + ", but got " + actual);
+    }
+}

@@ -1,0 +1,232 @@
+package io.cutline.server.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Interval;
+import io.cutline.core.data.Type;
+import io.cutline.server.rest.TimeValue;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneRules;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
+
+/**
+ * The {@code date_histogram} aggregation. SQL finds the buckets that have documents, and the empty ones are added here. Keys are microseconds.
+ *
+ * @param unit empty for a fixed interval
+ * @param length of a bucket, or its usual one
+ * @param bounds instants whose buckets are shown even if they are empty
+ */
+record DateBuckets(
+        Input input,
+        Optional<CalendarUnit> unit,
+        Duration length,
+        Duration offset,
+        Dates dates,
+        long leastCount,
+        List<Order> order,
+        List<Long> bounds)
+        implements Bucketing {
+    static DateBuckets parse(JsonNode body, Targets targets, Instant now) {
+        Options options = Options.of(
+                body,
+                "[date_histogram]",
+                "field",
+                "calendar_interval",
+                "fixed_interval",
+                "interval",
+                "time_zone",
+                "offset",
+                "format",
+                "min_doc_count",
+                "extended_bounds",
+                "order",
+                "missing",
+                "keyed");
+        options.oneOf("keyed", "false");
+        Input input = Input.of(options, FieldType.DATE, targets, now);
+        List<String> given = Stream.of("calendar_interval", "fixed_interval", "interval")
+                .filter(options::has)
+                .toList();
+        if (input.field().kind() != Field.Kind.DATE || given.size() != 1) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "a [date_histogram] needs a date field, and a [calendar_interval] or a [fixed_interval]");
+        }
+        String interval = options.required(given.getFirst());
+        Optional<CalendarUnit> unit = CalendarUnit.named(interval).filter(_ -> !options.has("fixed_interval"));
+        if (unit.isEmpty() && options.has("calendar_interval")) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "[",
+                    interval,
+                    "] is no [calendar_interval], which is one second, minute, hour, day, week, month, quarter or year");
+        }
+        Dates dates = input.field().dates(options.text("format"), options.text("time_zone"), now);
+        Options bounds = Options.of(options.get("extended_bounds"), "[extended_bounds]", "min", "max");
+        return new DateBuckets(
+                input,
+                unit,
+                unit.map(CalendarUnit::usualLength)
+                        .orElseGet(() -> fixedLength(interval, dates.text().zone())),
+                offset(options.text("offset").orElse("0")),
+                dates,
+                options.whole("min_doc_count", 0, 0, Long.MAX_VALUE),
+                Order.parse(options.get("order"), new Order("_key", false)),
+                Stream.of("min", "max")
+                        .filter(bounds::has)
+                        .map(end -> bounds.get(end).isNumber()
+                                ? Dates.bounded(Instant.ofEpochMilli(
+                                        (long) bounds.get(end).asDouble()))
+                                : dates.micros(bounds.required(end), false))
+                        .toList());
+    }
+
+    DateBuckets {
+        if (leastCount == 0
+                && !order.stream()
+                        .allMatch(key -> key.by().equals("_key") || key.by().equals("_count"))) {
+            throw Options.unsupported("an [order] of empty buckets by a metric", "set [min_doc_count] to 1");
+        }
+    }
+
+    private static Duration fixedLength(String interval, ZoneId zone) {
+        long millis = TimeValue.parse("fixed_interval", interval).toMillis();
+        long hour = Duration.ofHours(1).toMillis();
+        if (millis == 0) {
+            throw ErrorCode.BAD_REQUEST.error("a [fixed_interval] must be above zero");
+        } else if (!zone.getRules().isFixedOffset() && hour % millis != 0 && millis % hour != 0) {
+            throw Options.unsupported(
+                    "the [fixed_interval] " + interval + " in a zone whose clocks change",
+                    "it must divide an hour, or be whole hours");
+        }
+        return Duration.ofMillis(millis);
+    }
+
+    private static Duration offset(String text) {
+        Duration size = TimeValue.parse("offset", text.replaceFirst("^[-+]", "").replaceFirst("\\d$", "$0ms"));
+        return text.startsWith("-") ? size.negated() : size;
+    }
+
+    @Override
+    public String type() {
+        return "date_histogram";
+    }
+
+    @Override
+    public OptionalLong size() {
+        return OptionalLong.empty();
+    }
+
+    @Override
+    public Sql keyOf(Sql value) {
+        ZoneRules rules = dates.text().zone().getRules();
+        Duration shift = rules.isFixedOffset()
+                ? offset.minusSeconds(rules.getOffset(Instant.EPOCH).getTotalSeconds())
+                : offset;
+        if (rules.isFixedOffset()
+                && unit.filter(known -> known.compareTo(CalendarUnit.DAY) > 0).isEmpty()) {
+            return Sql.of("date_bin(?, ?, ?)", interval(length), value, Sql.value(Type.TIMESTAMPTZ, micros(shift)));
+        }
+        Sql zone = Sql.text(rules.isFixedOffset() ? "UTC" : dates.text().zone().getId());
+        Sql shifted = shift.isZero() ? value : Sql.of("(? - ?)", value, interval(shift));
+        Sql start = unit.map(known -> Sql.of("date_trunc(?, ?, ?)", Sql.text(known.label()), shifted, zone))
+                .orElseGet(() -> fixedStart(shifted, zone));
+        return shift.isZero() ? start : Sql.of("(? + ?)", start, interval(shift));
+    }
+
+    /** Fixed intervals divide local time. The start keeps the instant's offset if it can, so an hour that clocks repeat stays two. */
+    private Sql fixedStart(Sql instant, Sql zone) {
+        Sql local = Sql.of("timezone(?, ?)", zone, instant);
+        Sql localStart = Sql.of("date_bin(?, ?, timestamp '1970-01-01')", interval(length), local);
+        Sql sameOffset = Sql.of("(? - (? - ?))", instant, local, localStart);
+        return length.compareTo(Duration.ofHours(1)) <= 0
+                ? sameOffset
+                : Sql.of(
+                        "CASE WHEN timezone(?, ?) = ? THEN ? ELSE timezone(?, ?) END",
+                        zone,
+                        sameOffset,
+                        localStart,
+                        sameOffset,
+                        zone,
+                        localStart);
+    }
+
+    /** As {@link #keyOf}. */
+    private long keyAt(long micros) {
+        ZonedDateTime time =
+                Dates.instantOf(micros).minus(offset).atZone(dates.text().zone());
+        ZonedDateTime start = unit.map(known -> known.startOf(time)).orElseGet(() -> {
+            LocalDateTime local = time.toLocalDateTime();
+            long past = Math.floorMod(Dates.microsOf(local.toInstant(ZoneOffset.UTC)), micros(length));
+            return ZonedDateTime.ofLocal(local.minus(past, ChronoUnit.MICROS), time.getZone(), time.getOffset());
+        });
+        // A start that the clocks skipped is the moment when they did.
+        Instant first = start.isAfter(time)
+                ? time.getZone()
+                        .getRules()
+                        .previousTransition(start.toInstant())
+                        .getInstant()
+                : start.toInstant();
+        return Dates.microsOf(first.plus(offset));
+    }
+
+    /** Where clocks repeat midnight, SQL names a day by the second. It began at the first. */
+    private long shown(long key) {
+        return unit.isPresent() && length.toDays() > 0 ? keyAt(key) : key;
+    }
+
+    private static long micros(Duration duration) {
+        return 1000 * duration.toMillis();
+    }
+
+    private static Sql interval(Duration duration) {
+        return Sql.value(Type.INTERVAL, new Interval(0, 0, micros(duration)));
+    }
+
+    @Override
+    public List<Bucket> complete(List<Bucket> found, Function<Object, Bucket> empty) {
+        if (leastCount > 0 || (found.isEmpty() && bounds.size() < 2)) {
+            return found;
+        }
+        NavigableMap<Long, Bucket> all = new TreeMap<>();
+        found.forEach(bucket -> all.put(shown((Long) bucket.key), bucket));
+        bounds.forEach(bound -> all.computeIfAbsent(keyAt(bound + micros(offset)), empty));
+        long first = all.firstKey();
+        long last = all.lastKey();
+        for (long key = last; key > first; key = keyAt(key - 1)) {
+            all.computeIfAbsent(key, empty);
+        }
+        return all.values().stream()
+                .sorted(order.stream()
+                        .map(DateBuckets::comparing)
+                        .reduce(Comparator::thenComparing)
+                        .orElseThrow())
+                .toList();
+    }
+
+    private static Comparator<Bucket> comparing(Order key) {
+        Comparator<Bucket> rising =
+                Comparator.comparingLong(bucket -> key.by().equals("_key") ? (Long) bucket.key : bucket.count);
+        return key.descending() ? rising.reversed() : rising;
+    }
+
+    @Override
+    public void writeKey(JsonGenerator json, Object key) throws IOException {
+        dates.writeKey(json, shown((Long) key));
+    }
+}

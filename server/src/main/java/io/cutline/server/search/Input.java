@@ -1,0 +1,40 @@
+package io.cutline.server.search;
+
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * What an aggregation reads.
+ *
+ * @param field as {@link Targets#comparable} gives it
+ * @param missing what stands for it in a document that lacks it
+ */
+record Input(Field field, Optional<Sql> missing) {
+    /** @param otherwise the type that it is taken to have if no index maps it */
+    static Input of(Options options, FieldType otherwise, Targets targets, Instant now) {
+        String name = options.required("field");
+        Field field = targets.comparable(name).orElse(new Field(new Mapping.Field(name, otherwise), Sql.NOTHING));
+        return new Input(field, options.text("missing").map(text -> field.value(text, now)));
+    }
+
+    boolean isArrayIn(Scope scope) {
+        return scope.field(field.name()).filter(Field::isArray).isPresent();
+    }
+
+    /** The value, or the array of them. */
+    Sql in(Scope scope) {
+        Optional<Field> own = scope.field(field.name());
+        if (own.isEmpty() || missing.isEmpty()) {
+            return own.map(Field::sql).or(() -> missing).orElseGet(() -> Sql.value(field.type(), null));
+        }
+        return own.get().isArray()
+                ? Sql.of(
+                        "CASE WHEN ? THEN ? ELSE ARRAY[?] END",
+                        Comparisons.exists(own.get()),
+                        own.get().sql(),
+                        missing.get())
+                : Sql.of("coalesce(?, ?)", own.get().sql(), missing.get());
+    }
+}

@@ -1,0 +1,209 @@
+package io.cutline.server.search;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
+import io.cutline.core.data.Batch;
+import io.cutline.cut.Cut;
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.server.http.Request;
+import io.cutline.server.http.RequestSession;
+import io.cutline.sql.CutReport;
+import io.cutline.sql.Result;
+import io.cutline.sql.Session;
+import io.cutline.sql.Sessions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** One request's session, in which all its statements read one cut. */
+final class Reading implements AutoCloseable {
+    private static final int ATTEMPTS = 5;
+
+    /** Its tree, and the values that are made of that. */
+    private static final long BYTES_PER_BYTE_OF_BODY = 8;
+
+    private static final long BYTES_PER_CHARACTER_OF_SQL = 4;
+
+    interface Work<T> {
+        T doIn(Reading reading) throws IOException;
+    }
+
+    /** The statements were made for aliases or mappings that are not the cut's. No row has been read. */
+    private static final class Outdated extends RuntimeException {
+        Outdated() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final Catalog catalog;
+    private final Request request;
+    private final RequestSession own;
+    private final Instant now = Instant.now();
+    private final List<Targets> unchecked = new ArrayList<>();
+    private Optional<CutReport> cut = Optional.empty();
+    private Runnable checkpoint = () -> {};
+
+    private Reading(Catalog catalog, Sessions sessions, Request request) {
+        this.catalog = catalog;
+        this.request = request;
+        own = new RequestSession(sessions, request);
+    }
+
+    /** The work is begun again if what it names changes before it has its cut. */
+    static <T> T of(Catalog catalog, Sessions sessions, Request request, Work<T> work) {
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            try (Reading reading = new Reading(catalog, sessions, request)) {
+                reading.own.takeOverBody(BYTES_PER_BYTE_OF_BODY * request.body().length);
+                reading.own.configure(request::param);
+                if (attempt > 0) {
+                    reading.set("cutline.freshness", "latest");
+                }
+                return work.doIn(reading);
+            } catch (Outdated _) {
+                // The next cut is from after the change.
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        throw ErrorCode.CUT_DOES_NOT_COVER.error("an alias or a field of the search has changed since its cut");
+    }
+
+    void set(String setting, String value) {
+        own.session().set(setting, value);
+    }
+
+    /** The {@code now} of date math. */
+    Instant now() {
+        return now;
+    }
+
+    /** Empty until a statement has read an index. */
+    Optional<CutReport> cut() {
+        return cut;
+    }
+
+    /** For what is kept until the reply has been sent. */
+    void charge(long bytes) {
+        own.charge(bytes);
+    }
+
+    void charge(Sql sql) {
+        charge(BYTES_PER_CHARACTER_OF_SQL * sql.size());
+    }
+
+    /** Throws if the statement whose rows are being read has been cancelled, or has run out of time. */
+    void checkpoint() {
+        checkpoint.run();
+    }
+
+    Targets targets(String names, boolean mayBeMissing) {
+        try {
+            unchecked.add(new Targets(
+                    names, mayBeMissing, request.caller(), catalog.leased().join()));
+        } catch (CutlineException e) {
+            if (e.code() != ErrorCode.INDEX_NOT_FOUND) {
+                throw e;
+            }
+            unchecked.add(new Targets(
+                    names, mayBeMissing, request.caller(), catalog.sync().join()));
+        }
+        if (unchecked.getLast().indices().isEmpty()
+                && request.param("allow_no_indices").equals(Optional.of("false"))) {
+            throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", names, "]");
+        }
+        return unchecked.getLast();
+    }
+
+    void run(Job job) {
+        run(List.of(job), (_, failure) -> {
+            throw failure;
+        });
+    }
+
+    /** Runs the jobs' rounds side by side. One that fails is run no further. */
+    <J extends Job> void run(List<J> jobs, BiConsumer<J, CutlineException> onFailure) {
+        Set<J> live = new LinkedHashSet<>(jobs);
+        BiConsumer<J, Runnable> asPartOf = (job, work) -> {
+            try {
+                work.run();
+            } catch (CutlineException e) {
+                if (live.remove(job)) {
+                    onFailure.accept(job, e);
+                }
+            }
+        };
+        while (!live.isEmpty()) {
+            List<Running<J>> round = new ArrayList<>();
+            List.copyOf(live)
+                    .forEach(job -> asPartOf.accept(
+                            job, () -> job.nextRound().forEach(step -> round.add(prepare(job, step, round.size())))));
+            round.removeIf(running -> !live.contains(running.job()));
+            live.retainAll(round.stream().map(Running::job).toList());
+            if (!round.isEmpty()) {
+                Iterator<Result> results = own.session()
+                        .executeTogether(round.stream().map(Running::call).toList());
+                round.forEach(running -> asPartOf.accept(running.job(), () -> read(results.next(), running.step())));
+            }
+        }
+    }
+
+    private record Running<J>(J job, Step step, Session.Call call) {}
+
+    private <J> Running<J> prepare(J job, Step step, int place) {
+        charge(step.sql());
+        Session.Call call = step.sql().prepareIn(own.session());
+        own.keep(place, call.statement());
+        return new Running<>(job, step, call);
+    }
+
+    private void read(Result result, Step step) {
+        try (result) {
+            cut = cut.or(result::cut);
+            cut.map(CutReport::cut).ifPresent(this::checkTargets);
+            checkpoint = result::checkpoint;
+            for (Optional<Batch> next = result.next(); next.isPresent(); next = result.next()) {
+                Batch batch = next.get();
+                Effort.under(checkpoint, () -> {
+                    for (int row = 0; row < batch.rows(); row++) {
+                        step.reader().accept(rowOf(batch, row));
+                    }
+                });
+            }
+        } finally {
+            checkpoint = () -> {};
+        }
+    }
+
+    private static List<Object> rowOf(Batch batch, int row) {
+        List<Object> values = new ArrayList<>(batch.columns().size());
+        batch.columns().forEach(column -> values.add(column.get(row)));
+        return values;
+    }
+
+    private void checkTargets(Cut taken) {
+        for (Targets targets : unchecked) {
+            ClusterState state = catalog.leased().join();
+            if (state.version() < taken.metadataVersion() && targets.isIndirect()) {
+                state = catalog.sync().join();
+            }
+            if (!targets.holdAt(taken, state)) {
+                throw new Outdated();
+            }
+        }
+        unchecked.clear();
+    }
+
+    @Override
+    public void close() {
+        own.close();
+    }
+}

@@ -1,0 +1,214 @@
+package io.cutline.server.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Type;
+import io.cutline.server.http.Json;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The order of a search's hits, and where its page begins. Ties go by {@code _doc}, which is the same on every replica. */
+final class Sorting {
+    private static final int MAX_KEYS = 32;
+    private static final String DOC = "_doc";
+    private static final int MAX_SHARDS = 4096;
+
+    /** A value of {@code _doc} has the sequence number, and below that the shard and the index. */
+    private static final long DOCS_PER_NUMBER = (long) MAX_SHARDS * Targets.MAX_INDICES;
+
+    /**
+     * @param field empty for {@code _doc}, and if no index has it
+     * @param missing {@code _last}, {@code _first} or a value
+     */
+    private record Key(String name, Optional<Field> field, boolean descending, boolean byLargest, String missing) {
+        boolean nullsFirst() {
+            return missing.equals("_first");
+        }
+
+        /** Hits show other dates in milliseconds. */
+        boolean inNanos() {
+            return field.filter(known -> known.mapped().type() == FieldType.DATE_NANOS)
+                    .isPresent();
+        }
+    }
+
+    private final List<Key> keys = new ArrayList<>();
+    private final List<JsonNode> after;
+    private final Instant now;
+
+    Sorting(JsonNode sort, JsonNode searchAfter, Targets targets, Instant now) {
+        this.now = now;
+        for (JsonNode each : Json.oneOrMany(sort)) {
+            if (each.isTextual()) {
+                add(each.asText(), Json.object(), targets);
+            } else {
+                Json.asObject(each, "each of [sort]")
+                        .forEachEntry((name, how) ->
+                                add(name, how.isObject() ? how : Json.object().set("order", how), targets));
+            }
+        }
+        after = searchAfter.valueStream().toList();
+        if (!searchAfter.isMissingNode() && (!searchAfter.isArray() || keys.isEmpty() || after.size() != keys.size())) {
+            throw ErrorCode.BAD_REQUEST.error("[search_after] needs a [sort], and a value for each of its keys");
+        }
+    }
+
+    private void add(String name, JsonNode how, Targets targets) {
+        if (name.equals("_score")) {
+            throw Options.unsupported("sorting by [_score]", "it needs relevance, and hits have no scores");
+        } else if (keys.size() == MAX_KEYS) {
+            throw ErrorCode.BAD_REQUEST.error("a [sort] may have ", MAX_KEYS, " keys");
+        }
+        targets.note(name);
+        boolean excused = how.has("unmapped_type")
+                && !name.startsWith("_")
+                && targets.indices().stream()
+                        .allMatch(index -> index.mapping().field(name).isEmpty());
+        Optional<Field> field = name.equals(DOC) || excused ? Optional.empty() : targets.comparable(name);
+        if (field.isEmpty()
+                && !name.equals(DOC)
+                && !excused
+                && !targets.indices().isEmpty()) {
+            throw ErrorCode.UNDEFINED_COLUMN.error("No mapping found for [", name, "] in order to sort on");
+        }
+        field.ifPresent(Field::requireOrder);
+        Options options = Options.of(how, "a sort", "order", "missing", "mode", "unmapped_type");
+        boolean descending = options.oneOf("order", "asc", "desc").equals("desc");
+        boolean byLargest =
+                options.has("mode") ? options.oneOf("mode", "min", "max").equals("max") : descending;
+        keys.add(new Key(
+                name, field, descending, byLargest, options.text("missing").orElse("_last")));
+    }
+
+    boolean isGiven() {
+        return !keys.isEmpty();
+    }
+
+    /** What a hit is sorted by: {@code seq_no}, {@code shard} and {@code place}, and then a column for each key. */
+    List<Sql> columns(Scope scope) {
+        List<Sql> columns = new ArrayList<>(
+                List.of(Sql.of("d._seq_no AS seq_no, d._shard AS shard, ? AS place", Sql.number(scope.place()))));
+        for (int i = 0; i < keys.size(); i++) {
+            columns.add(Sql.of("? AS ?", valueOf(keys.get(i), scope), Sql.name("s" + i)));
+        }
+        return columns;
+    }
+
+    private Sql valueOf(Key key, Scope scope) {
+        Sql value = key.field()
+                .flatMap(_ -> scope.field(key.name()))
+                .map(field -> !field.isArray()
+                        ? field.sql()
+                        : Sql.of(
+                                key.byLargest()
+                                        ? "(SELECT max(e.v) FROM unnest(?) e(v))"
+                                        : "(SELECT min(e.v) FROM unnest(?) e(v))",
+                                field.sql()))
+                .orElseGet(() -> Sql.value(key.field().map(Field::type).orElse(Type.BIGINT), null));
+        return key.nullsFirst() || key.missing().equals("_last") || key.field().isEmpty()
+                ? value
+                : Sql.of("coalesce(?, ?)", value, key.field().get().value(key.missing(), now));
+    }
+
+    /** An ORDER BY of the {@link #columns}. Within one index the place is a constant, which would keep the shards from sorting. */
+    Sql order(boolean acrossIndices) {
+        List<Sql> order = new ArrayList<>();
+        Sql direction = Sql.NOTHING;
+        for (int i = 0; i < keys.size(); i++) {
+            Key key = keys.get(i);
+            Sql own = key.descending() ? Sql.of(" DESC") : Sql.NOTHING;
+            if (key.name().equals(DOC)) {
+                direction = own;
+                break;
+            } else if (key.field().isPresent()) {
+                order.add(Sql.of(key.nullsFirst() ? "?? NULLS FIRST" : "?? NULLS LAST", Sql.name("s" + i), own));
+            }
+        }
+        order.add(Sql.of("seq_no?, shard?", direction, direction));
+        if (acrossIndices) {
+            order.add(Sql.of("place?", direction));
+        }
+        return Sql.list(order);
+    }
+
+    /** Whether a document comes after {@code search_after}. */
+    Sql isOnPage(Scope scope) {
+        Sql later = after.isEmpty() ? Sql.TRUE : Sql.FALSE;
+        for (int i = after.size() - 1; i >= 0; i--) {
+            Key key = keys.get(i);
+            later = key.name().equals(DOC)
+                    ? isAfterDoc(key, after.get(i), scope)
+                    : isAfter(key, after.get(i), valueOf(key, scope), later);
+        }
+        return later;
+    }
+
+    private Sql isAfter(Key key, JsonNode last, Sql value, Sql laterIfTied) {
+        Sql isMissing = Sql.of("? IS NULL", value);
+        if (last.isNull() || key.field().isEmpty()) {
+            return key.nullsFirst()
+                    ? Sql.any(List.of(Sql.of("? IS NOT NULL", value), laterIfTied))
+                    : Sql.all(List.of(isMissing, laterIfTied));
+        }
+        Sql limit = read(key, Options.scalar(last, "search_after"));
+        Sql beyond = Sql.of(key.descending() ? "? < ?" : "? > ?", value, limit);
+        Sql tied = Sql.all(List.of(Sql.of("? = ?", value, limit), laterIfTied));
+        boolean mayBeMissing = !key.nullsFirst() && !key.name().equals("_id");
+        return Sql.any(List.of(
+                beyond, laterIfTied.equals(Sql.FALSE) ? Sql.FALSE : tied, mayBeMissing ? isMissing : Sql.FALSE));
+    }
+
+    private static Sql isAfterDoc(Key key, JsonNode last, Scope scope) {
+        long doc = new Options(Json.object().set("search_after", last)).whole("search_after", -1, 0, Long.MAX_VALUE);
+        Sql seqNo = Sql.value(Type.BIGINT, doc / DOCS_PER_NUMBER);
+        return Sql.of(
+                key.descending()
+                        ? "(d._seq_no <= ? AND (d._seq_no < ? OR ? < ?))"
+                        : "(d._seq_no >= ? AND (d._seq_no > ? OR ? > ?))",
+                seqNo,
+                seqNo,
+                Sql.of("d._shard * ? + ?", Sql.number(Targets.MAX_INDICES), Sql.number(scope.place())),
+                Sql.value(Type.BIGINT, doc % DOCS_PER_NUMBER));
+    }
+
+    /** The reverse of {@link #shown}. */
+    private Sql read(Key key, String text) {
+        Field field = key.field().orElseThrow();
+        Long number = Longs.tryParse(text);
+        if (number != null && field.kind() == Field.Kind.DATE) {
+            return Sql.value(
+                    field.type(),
+                    key.inNanos() ? Math.floorDiv(number, 1000) : Dates.bounded(Instant.ofEpochMilli(number)));
+        } else if (number != null && field.kind() == Field.Kind.BOOLEAN && (number == 0 || number == 1)) {
+            return Sql.value(field.type(), number == 1);
+        }
+        return field.value(text, now);
+    }
+
+    /** The place among the targets, of a row that begins with the {@link #columns}. */
+    static int placeOf(List<Object> row) {
+        return ((Long) row.get(2)).intValue();
+    }
+
+    /** The {@code sort} of such a row's hit. */
+    List<Object> shown(List<Object> row) {
+        List<Object> shown = new ArrayList<>();
+        for (Key key : keys) {
+            Object value = row.get(3 + shown.size());
+            if (key.name().equals(DOC)) {
+                value = (Long) row.get(0) * DOCS_PER_NUMBER + (Long) row.get(1) * Targets.MAX_INDICES + placeOf(row);
+            } else if (value instanceof Boolean flag) {
+                value = flag ? 1 : 0;
+            } else if (value instanceof Long micros && key.field().orElseThrow().kind() == Field.Kind.DATE) {
+                value = key.inNanos() ? LongMath.saturatedMultiply(micros, 1000) : Math.floorDiv(micros, 1000);
+            }
+            shown.add(value);
+        }
+        return shown;
+    }
+}

@@ -1,0 +1,136 @@
+package io.cutline.server.search;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.Glob;
+import io.cutline.core.cpu.Effort;
+import io.cutline.core.data.Mapping;
+import io.cutline.server.http.Json;
+import io.cutline.server.http.Request;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The parts of a source that a client wants. A name stands for all that is below it too, and may have stars. */
+public record SourceFilter(boolean wanted, List<String> includes, List<String> excludes) {
+    public static final ImmutableList<String> PARAMS =
+            ImmutableList.of("_source", "_source_includes", "_source_excludes");
+
+    private static final int MAX_PATTERNS = 1024;
+
+    public SourceFilter {
+        if (includes.size() + excludes.size() > MAX_PATTERNS
+                || Stream.concat(includes.stream(), excludes.stream())
+                        .anyMatch(name -> name.length() > Mapping.MAX_NAME_LENGTH)) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "[_source] may list ", MAX_PATTERNS, " names of ", Mapping.MAX_NAME_LENGTH, " characters");
+        }
+    }
+
+    /** What the query string says, or else what a body has for {@code _source}. */
+    public static SourceFilter of(Request request, JsonNode inBody) {
+        if (PARAMS.stream().allMatch(name -> request.param(name).isEmpty())) {
+            return of(inBody);
+        }
+        Function<String, List<String>> names = param -> Splitter.on(',')
+                .omitEmptyStrings()
+                .splitToList(request.param(param).orElse(""));
+        String source = request.param("_source").orElse("true");
+        boolean listsNames =
+                !source.equals("true") && request.param("_source_includes").isEmpty();
+        return new SourceFilter(
+                !source.equals("false"),
+                names.apply(listsNames ? "_source" : "_source_includes"),
+                names.apply("_source_excludes"));
+    }
+
+    private static SourceFilter of(JsonNode source) {
+        if (source.isBoolean()) {
+            return new SourceFilter(source.asBoolean(), List.of(), List.of());
+        } else if (!source.isObject()) {
+            return new SourceFilter(true, Json.texts(source, "_source"), List.of());
+        }
+        Options options = Options.of(source, "[_source]", "includes", "excludes", "include", "exclude");
+        Function<String, List<String>> names =
+                key -> Json.texts(options.get(options.has(key) ? key : key + "s"), key + "s");
+        return new SourceFilter(true, names.apply("include"), names.apply("exclude"));
+    }
+
+    public boolean keepsAll() {
+        return includes.isEmpty() && excludes.isEmpty();
+    }
+
+    /** Numbers keep their spelling. */
+    public String apply(String source) {
+        if (keepsAll()) {
+            return source.substring(source.indexOf('{'), source.lastIndexOf('}') + 1);
+        }
+        try (JsonParser json = Json.SKIMMERS.createParser(source.substring(source.indexOf('{')))) {
+            StringBuilder kept = new StringBuilder();
+            json.nextToken();
+            copyObject(json, "", includes.isEmpty(), kept);
+            return kept.toString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Each of these says whether it has copied anything from inside the value. */
+    private boolean copyObject(JsonParser json, String prefix, boolean included, StringBuilder kept)
+            throws IOException {
+        int start = kept.append('{').length();
+        while (json.nextToken() != JsonToken.END_OBJECT) {
+            Effort.step();
+            String path = prefix + json.currentName();
+            boolean whole = included || matches(includes, path);
+            int before = kept.length();
+            quote(json.currentName(), kept.append(before > start ? "," : "")).append(':');
+            json.nextToken();
+            if (matches(excludes, path)) {
+                json.skipChildren();
+                kept.setLength(before);
+            } else if (!copyValue(json, path, whole, kept) && !whole) {
+                kept.setLength(before);
+            }
+        }
+        return kept.append('}').length() > start + 1;
+    }
+
+    private boolean copyValue(JsonParser json, String path, boolean included, StringBuilder kept) throws IOException {
+        if (json.hasToken(JsonToken.START_OBJECT)) {
+            return copyObject(json, path + ".", included, kept);
+        } else if (json.hasToken(JsonToken.START_ARRAY)) {
+            int start = kept.append('[').length();
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                int before = kept.length();
+                if (!copyValue(json, path, included, kept.append(before > start ? "," : ""))) {
+                    kept.setLength(before);
+                }
+            }
+            return kept.append(']').length() > start + 1;
+        } else if (included && json.hasToken(JsonToken.VALUE_STRING)) {
+            quote(json.getText(), kept);
+        } else if (included) {
+            kept.append(json.getText());
+        }
+        return included;
+    }
+
+    private static boolean matches(List<String> patterns, String path) {
+        return patterns.stream()
+                .anyMatch(pattern ->
+                        Glob.matches(pattern, path) || (path.contains(".") && Glob.matches(pattern + ".*", path)));
+    }
+
+    private static StringBuilder quote(String text, StringBuilder out) {
+        JsonStringEncoder.getInstance().quoteAsString(text, out.append('"'));
+        return out.append('"');
+    }
+}

@@ -1,0 +1,176 @@
+package io.cutline.server.search;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.Glob;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Right;
+import io.cutline.core.data.Mapping;
+import io.cutline.cut.Cut;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The indices that a search names, and the fields of theirs that it has relied on. */
+public final class Targets {
+    /** Each is an arm of a union. */
+    static final int MAX_INDICES = 256;
+
+    private static final int MAX_NAMES = 1024;
+
+    private final List<String> names;
+    private final boolean mayBeMissing;
+    private final Caller caller;
+    private final List<IndexInfo> indices;
+    private final Set<String> fieldsUsed = new HashSet<>();
+    private final Set<String> fieldsChecked = new HashSet<>();
+
+    /** @param names of indices and aliases, and patterns, with commas between them. After a pattern, a minus takes some away */
+    Targets(String names, boolean mayBeMissing, Caller caller, ClusterState state) {
+        this.names = List.of((names.equals("_all") ? "*" : names).split(",", MAX_NAMES + 1));
+        if (this.names.size() > MAX_NAMES) {
+            throw ErrorCode.BAD_REQUEST.error("a search may list ", MAX_NAMES, " names");
+        }
+        this.mayBeMissing = mayBeMissing;
+        this.caller = caller;
+        indices = resolveIn(state);
+    }
+
+    private List<IndexInfo> resolveIn(ClusterState state) {
+        Map<String, IndexInfo> found = new TreeMap<>();
+        for (String name : names) {
+            if (name.startsWith("-") && !name.equals(names.getFirst())) {
+                found.keySet().removeIf(index -> Glob.matches(name.substring(1), index));
+            } else {
+                (name.contains("*") ? matching(name, state, caller) : named(state, name))
+                        .forEach(index -> found.put(index.name(), index));
+            }
+        }
+        if (found.size() > MAX_INDICES) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "a search may read ", MAX_INDICES, " indices, but this names ", found.size());
+        }
+        return List.copyOf(found.values());
+    }
+
+    /** The open indices that the caller may read, and that have a name or an alias of this pattern. */
+    public static List<IndexInfo> matching(String pattern, ClusterState state, Caller caller) {
+        return state.indices().values().stream()
+                .filter(index -> index.open() && caller.may(Right.READ, index.name()))
+                .filter(index -> Stream.concat(Stream.of(index.name()), index.aliases().keySet().stream())
+                        .anyMatch(name -> Glob.matches(pattern, name)))
+                .toList();
+    }
+
+    private List<IndexInfo> named(ClusterState state, String name) {
+        caller.require(Right.READ, name);
+        List<IndexInfo> named = state.named(name);
+        named.forEach(index -> caller.require(Right.READ, index.name()));
+        return named.isEmpty() && !mayBeMissing ? List.of(state.requireIndex(name)) : named;
+    }
+
+    /** By name. */
+    List<IndexInfo> indices() {
+        return indices;
+    }
+
+    int shards() {
+        return indices.stream().mapToInt(index -> index.settings().shards()).sum();
+    }
+
+    /** Whether any name is an alias or a pattern. */
+    boolean isIndirect() {
+        return !names.stream()
+                .allMatch(
+                        name -> indices.stream().anyMatch(index -> index.name().equals(name)));
+    }
+
+    /** Whether the names and the fields that were used mean at the cut what they were taken for. The state must be from after the cut. */
+    boolean holdAt(Cut cut, ClusterState state) {
+        List<IndexInfo> now;
+        try {
+            now = resolveIn(state);
+        } catch (CutlineException _) {
+            return false;
+        }
+        return now.size() == indices.size()
+                && IntStream.range(0, now.size()).allMatch(i -> isAlike(indices.get(i), now.get(i)))
+                && now.stream().allMatch(index -> isNamedItself(index) || index.aliasedIn() <= cut.metadataVersion());
+    }
+
+    private boolean isNamedItself(IndexInfo index) {
+        return names.stream().anyMatch(name -> Glob.matches(name, index.name()));
+    }
+
+    private boolean isAlike(IndexInfo then, IndexInfo now) {
+        return then.uuid().equals(now.uuid())
+                && then.epoch() == now.epoch()
+                && now.mapping().startsWith(then.mapping())
+                && now.mapping().fields().stream()
+                        .skip(then.mapping().fields().size())
+                        .noneMatch(added -> fieldsUsed.stream().anyMatch(used -> isAtOrBelow(added, used)));
+    }
+
+    static boolean isAtOrBelow(Mapping.Field field, String name) {
+        return field.name().startsWith(name)
+                && (field.name().length() == name.length() || field.name().charAt(name.length()) == '.');
+    }
+
+    /** Notes that the answer depends on whether there is such a field. */
+    void note(String field) {
+        fieldsUsed.add(field);
+    }
+
+    /** A field that no index maps is taken to be in no document, but only where the mappings make sure of that. */
+    void use(String field) {
+        if (!fieldsChecked.add(field)) {
+            return;
+        }
+        note(field);
+        boolean mapped = indices.stream()
+                .flatMap(index -> index.mapping().fields().stream())
+                .anyMatch(known -> isAtOrBelow(known, field));
+        if (!mapped && (field.contains("*") || field.startsWith("_") || field.length() > Mapping.MAX_NAME_LENGTH)) {
+            throw Options.unsupported(
+                    "the field [" + field + "]", "name one that is mapped, _id, _index, _shard or _seq_no");
+        } else if (!mapped
+                && indices.stream().anyMatch(index -> index.mapping().dynamicAt(field) == Mapping.Dynamic.FALSE)) {
+            throw ErrorCode.UNDEFINED_COLUMN.error(
+                    "field [",
+                    field,
+                    "] is not mapped, so it cannot be searched. Add it to the mapping, which covers the earlier documents too");
+        }
+    }
+
+    Stream<Scope> scopes() {
+        return IntStream.range(0, indices.size()).mapToObj(place -> new Scope(this, place, List.of()));
+    }
+
+    /** The rows that each index gives, one after another. */
+    Sql union(Function<Scope, Sql> rows) {
+        return Sql.join(" UNION ALL ", scopes().map(scope -> Sql.of("(?)", rows.apply(scope))));
+    }
+
+    /** A field to sort or aggregate by, as the index with the widest type has it. Empty if none does. */
+    Optional<Field> comparable(String name) {
+        List<Field> all = scopes().flatMap(scope -> scope.field(name).stream()).toList();
+        for (Field field : all) {
+            if (field.kind() == Field.Kind.WORDS) {
+                throw Options.unsupported("sorting or aggregating the text field [" + name + "]", "use a keyword");
+            } else if (field.kind() != all.getFirst().kind()) {
+                throw ErrorCode.BAD_REQUEST.error(
+                        "field [", name, "] has different types in the indices that are searched");
+            }
+        }
+        return all.stream().max(Comparator.comparing(Field::type));
+    }
+}

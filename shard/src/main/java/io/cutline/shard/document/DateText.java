@@ -1,0 +1,115 @@
+package io.cutline.shard.document;
+
+import java.math.BigDecimal;
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.time.temporal.TemporalUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Dates in a search and in its answer, by the formats that a mapping may name and in some zone. */
+public final class DateText {
+    public static final String USUAL_FORMAT = "strict_date_optional_time||epoch_millis";
+
+    private final DateFormats formats;
+    private final List<String> names;
+    private final ZoneId zone;
+    private final Function<Instant, String> printer;
+
+    public DateText(String format, ZoneId zone) {
+        this.formats = format.equals(USUAL_FORMAT) ? DateFormats.DEFAULT : new DateFormats(format);
+        this.names = List.of(format.replace("strict_", "").split("\\|\\|", -1));
+        this.zone = zone;
+        this.printer = printerOf(names.getFirst());
+    }
+
+    public ZoneId zone() {
+        return zone;
+    }
+
+    /** @param roundUp whether the parts of the time of day that the text leaves out are the last, and not the first */
+    public Optional<Instant> parse(String text, boolean roundUp) {
+        return formats.parse(text).map(inUtc -> {
+            for (DateTimeFormatter formatter : formats.formatters()) {
+                ParsePosition position = new ParsePosition(0);
+                TemporalAccessor given = formatter.parseUnresolved(text, position);
+                if (given != null && position.getIndex() == text.length() && reads(formatter, text, inUtc)) {
+                    ZoneId own = Objects.requireNonNullElse(given.query(TemporalQueries.zone()), zone);
+                    Instant start = DateParts.instant(formatter.withZone(own).parse(text));
+                    return roundUp
+                            ? start.atZone(own)
+                                    .plus(1, finestOf(given))
+                                    .toInstant()
+                                    .minusNanos(1)
+                            : start;
+                }
+            }
+            return roundUp && !text.contains(".")
+                    ? inUtc.plus(1, unitSinceEpoch()).minusNanos(1)
+                    : inUtc;
+        });
+    }
+
+    private static boolean reads(DateTimeFormatter formatter, String text, Instant expected) {
+        try {
+            return expected.equals(DateParts.instant(formatter.parse(text)));
+        } catch (DateTimeException | ArithmeticException _) {
+            return false;
+        }
+    }
+
+    private ChronoUnit unitSinceEpoch() {
+        return names.stream().filter(name -> name.startsWith("epoch_")).limit(1).anyMatch("epoch_second"::equals)
+                ? ChronoUnit.SECONDS
+                : ChronoUnit.MILLIS;
+    }
+
+    private static TemporalUnit finestOf(TemporalAccessor given) {
+        return Stream.of(ChronoField.values())
+                .filter(part -> part.isTimeBased() && given.isSupported(part))
+                .map(ChronoField::getBaseUnit)
+                .findFirst()
+                .orElse(ChronoUnit.DAYS);
+    }
+
+    /** By the first of the formats. */
+    public String format(Instant instant) {
+        return printer.apply(instant);
+    }
+
+    private Function<Instant, String> printerOf(String name) {
+        return switch (name) {
+            case "epoch_millis" -> instant -> Long.toString(instant.toEpochMilli());
+            case "epoch_second" ->
+                instant -> BigDecimal.valueOf(instant.toEpochMilli(), 3)
+                        .stripTrailingZeros()
+                        .toPlainString();
+            case "date", "year_month_day" -> printing("uuuu-MM-dd");
+            case "year_month" -> printing("uuuu-MM");
+            case "date_hour" -> printing("uuuu-MM-dd'T'HH");
+            case "date_hour_minute" -> printing("uuuu-MM-dd'T'HH:mm");
+            case "date_hour_minute_second" -> printing("uuuu-MM-dd'T'HH:mm:ss");
+            case "date_hour_minute_second_fraction", "date_hour_minute_second_millis" ->
+                printing("uuuu-MM-dd'T'HH:mm:ss.SSS");
+            case "date_time_no_millis" -> printing("uuuu-MM-dd'T'HH:mm:ssXXX");
+            case "date_time", "date_optional_time", "date_optional_time_nanos", "iso8601", "rfc3339_lenient" ->
+                printing("uuuu-MM-dd'T'HH:mm:ss.SSSXXX");
+            default -> formats.formatters().getFirst().withZone(zone)::format;
+        };
+    }
+
+    private Function<Instant, String> printing(String pattern) {
+        return DateTimeFormatter.ofPattern(pattern, Locale.ROOT).withZone(zone)::format;
+    }
+}
