@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -138,6 +139,20 @@ class JoinOrderTest {
     }
 
     /** Repeats lie side by side in the first column, and come round every 25 rows in the last. */
+    @Test
+    void keysComputedFromOneColumnAreNotTakenForIndependent() {
+        Plan shifted = new Plan.Project(
+                all("nodes"),
+                LongStream.range(0, 3)
+                        .<Expr>mapToObj(by -> Exprs.call(
+                                Op.ADD, Type.BIGINT, new Expr.Ref(A, Type.BIGINT), new Expr.Literal(Type.BIGINT, by)))
+                        .toList());
+        List<Edge> triangle = List.of(new Edge(0, 0, 1, 0), new Edge(1, 1, 2, 1), new Edge(0, 2, 2, 2));
+
+        assertThat(estimate("n0", joined(List.of(shifted, shifted, shifted), triangle, List.of(0, 1, 2))))
+                .isBetween(NODES / 2.0, NODES * 2.0);
+    }
+
     @Test
     void statisticsAreNotFooledByTheOrderOfWriting() {
         assertThat(estimate("n0", selfJoin("links", A))).isBetween(2.5 * LINKS, 3.5 * LINKS);

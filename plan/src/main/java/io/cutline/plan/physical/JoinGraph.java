@@ -101,8 +101,6 @@ final class JoinGraph {
 
     private record Member(long owner, int variable, int base, Estimates.KeyColumn column) {}
 
-    private record Base(int input, BitSet columns) {}
-
     /** Two inputs that are joined on several columns have this many times the rows that independent columns would give. */
     private record CompositeKey(long first, long second, double factor) {}
 
@@ -115,7 +113,7 @@ final class JoinGraph {
     private final List<Edge> edges = new ArrayList<>();
     private final List<CompositeKey> compositeKeys = new ArrayList<>();
     private final List<Correction> corrections = new ArrayList<>();
-    private final Map<Base, Integer> bases = new HashMap<>();
+    private final Map<List<Integer>, Integer> bases = new HashMap<>();
     private final Map<Long, Double> joined = new HashMap<>();
     /** Of one walk over the graph. */
     private long visited;
@@ -157,7 +155,9 @@ final class JoinGraph {
             long owner = 1L << variable.input();
             if ((owners & owner) == 0) {
                 Expr value = variable.value();
-                int base = bases.computeIfAbsent(new Base(variable.input(), Exprs.columns(value)), _ -> bases.size());
+                List<Integer> path = new ArrayList<>(List.of(variable.input()));
+                trace(nest.inputs().get(variable.input()), value, path);
+                int base = bases.computeIfAbsent(path, _ -> bases.size());
                 members.add(new Member(
                         owner, number, base, estimates.key(nest.inputs().get(variable.input()), value)));
             }
@@ -170,6 +170,25 @@ final class JoinGraph {
         }
         edges.add(new Edge(members));
         link(owners);
+    }
+
+    /** Adds the way down to the one column that a value is computed from, or to the place where it needs several. */
+    private static void trace(Plan plan, Expr value, List<Integer> path) {
+        BitSet columns = Exprs.columns(value);
+        int column = columns.nextSetBit(0);
+        Effort.step();
+        switch (columns.cardinality() == 1 ? plan : null) {
+            case Plan.Project project ->
+                trace(project.input(), project.columns().get(column), path);
+            case Plan.Filter filter -> trace(filter.input(), value, path);
+            case Plan.Join join -> {
+                int width = join.left().types().size();
+                int offset = column < width ? 0 : width;
+                path.add(~offset);
+                trace(column < width ? join.left() : join.right(), Exprs.remap(value, at -> at - offset), path);
+            }
+            case null, default -> columns.stream().forEach(path::add);
+        }
     }
 
     private void link(long inputs) {
