@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
@@ -90,6 +91,15 @@ public final class CpuScheduler {
      * cores. It returns once none of it is running, and then throws the first failure. After a failure no more is begun.
      */
     public static void forEach(int count, IntConsumer work) {
+        forEach(count, work, share -> {
+            if (CURRENT.isBound()) {
+                CURRENT.get().callHelpers(count - 1, share);
+            }
+        });
+    }
+
+    /** @param callHelpers has other threads run their share, if any are to help */
+    public static void forEach(int count, IntConsumer work, Consumer<Runnable> callHelpers) {
         AtomicInteger next = new AtomicInteger();
         AtomicInteger unfinished = new AtomicInteger(count);
         AtomicReference<Throwable> failure = new AtomicReference<>();
@@ -109,9 +119,7 @@ public final class CpuScheduler {
                 }
             }
         };
-        if (CURRENT.isBound()) {
-            CURRENT.get().callHelpers(count - 1, share);
-        }
+        callHelpers.accept(share);
         share.run();
         if (count > 0) {
             await(done);

@@ -51,10 +51,16 @@ public final class CachedColumn {
         return known;
     }
 
+    /** The codes that it has now, if they cover so many rows and are from this dictionary. Otherwise null. It is no use of the cache. */
+    public Codes peek(int rows, Dictionary dictionary) {
+        Codes known = codes;
+        return known != null && known.size() >= rows && Objects.equals(known.dictionary(), dictionary) ? known : null;
+    }
+
     /** As {@link #codes}, from a given dictionary, for a copy that is kept elsewhere. It is no use of the cache, and adds nothing to it. */
     public Codes borrow(int rows, Dictionary dictionary) throws IOException {
-        Codes known = codes;
-        if (known != null && known.size() >= rows && Objects.equals(known.dictionary(), dictionary)) {
+        Codes known = peek(rows, dictionary);
+        if (known != null) {
             return known;
         }
         if (dictionary != null && dictionary.equals(declined)) {

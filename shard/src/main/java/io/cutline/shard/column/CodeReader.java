@@ -8,16 +8,32 @@ public interface CodeReader {
     boolean isNull(int row);
 
     /** Keeps, in place, the rows that are NULL, or those that are not, and counts them. */
-    int keepByNull(boolean wanted, int[] rows, int count);
+    default int keepByNull(boolean wanted, int[] rows, int count) {
+        if (!hasNulls()) {
+            return wanted ? 0 : count;
+        }
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            rows[kept] = rows[i];
+            kept += isNull(rows[i]) == wanted ? 1 : 0;
+        }
+        return kept;
+    }
 
     /** False only if no row is NULL. */
-    boolean hasNulls();
+    default boolean hasNulls() {
+        return true;
+    }
 
     /** No row has a lower code. */
-    long min();
+    default long min() {
+        return Long.MIN_VALUE;
+    }
 
     /** No row has a higher code. */
-    long max();
+    default long max() {
+        return Long.MAX_VALUE;
+    }
 
     /** What the codes of a keyword stand for. Null for other types. */
     Dictionary dictionary();

@@ -158,19 +158,6 @@ public final class Codes implements CodeReader {
     }
 
     @Override
-    public int keepByNull(boolean wanted, int[] rows, int count) {
-        if (nullsByBlock == null) {
-            return wanted ? 0 : count;
-        }
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            rows[kept] = rows[i];
-            kept += isNull(rows[i]) == wanted ? 1 : 0;
-        }
-        return kept;
-    }
-
-    @Override
     public boolean hasNulls() {
         return nullsByBlock != null;
     }

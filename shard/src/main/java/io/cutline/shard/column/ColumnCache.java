@@ -31,8 +31,10 @@ public final class ColumnCache implements Dictionaries {
     /** Until columns take more than one part in this many of the budget, even those that small projections replace are kept, to fall back on. */
     private static final int SPARE_SHARE = 4;
 
-    /** Text that projections have followed cannot be taken back, so it has only one part in this many of the budget. */
-    private static final int PROJECTED_TEXT_SHARE = 4;
+    /** What is lent cannot be taken back, so it has only one part in this many of the budget. */
+    private static final int LENT_SHARE = 4;
+
+    private static final int LEAST_LENT_BYTES = 4 << 20;
 
     /** Columns are built ahead of need only while the cache takes less than one part in this many of the budget. */
     private static final int SPECULATIVE_SHARE = 16;
@@ -45,7 +47,7 @@ public final class ColumnCache implements Dictionaries {
     private final AtomicLong dictionaryRoomBytes;
     private final AtomicLong columnBytes = new AtomicLong();
     private final AtomicLong projectionBytes = new AtomicLong();
-    private final AtomicLong projectedTextBytes = new AtomicLong();
+    private final AtomicLong lentBytes = new AtomicLong();
     private final Set<CachedColumn> columns = ConcurrentHashMap.newKeySet();
     private final Map<FieldName, SharedField> fields = new ConcurrentHashMap<>();
     private final ReentrantLock trimming = new ReentrantLock();
@@ -184,18 +186,23 @@ public final class ColumnCache implements Dictionaries {
         trim();
     }
 
-    /** Asks before a projection copies more text onto the heap. */
-    public boolean tryChargeProjectedText(long bytes) {
-        if (projectedTextBytes.addAndGet(bytes) > budgetBytes / PROJECTED_TEXT_SHARE) {
-            projectedTextBytes.addAndGet(-bytes);
+    /** The most that it lends at once. */
+    public long lendableBytes() {
+        return Math.max(budgetBytes / LENT_SHARE, LEAST_LENT_BYTES);
+    }
+
+    /** Asks before a projection takes more of the heap for a while. */
+    public boolean tryLend(long bytes) {
+        if (lentBytes.addAndGet(bytes) > lendableBytes()) {
+            lentBytes.addAndGet(-bytes);
             return false;
         }
         chargeProjections(bytes);
         return true;
     }
 
-    public void releaseProjectedText(long bytes) {
-        projectedTextBytes.addAndGet(-bytes);
+    public void takeBack(long bytes) {
+        lentBytes.addAndGet(-bytes);
         chargeProjections(-bytes);
     }
 
@@ -331,7 +338,9 @@ public final class ColumnCache implements Dictionaries {
             Dictionary dictionary = field.dictionary();
             if (tick() - field.askedAtTick() > TICKS_UNTIL_IDLE) {
                 forget(name, field);
-            } else if (dictionary != null && 2 * dictionary.mostInUse(rows) + SMALL_DICTIONARY < dictionary.size()) {
+            } else if (dictionary != null
+                    && 2 * (dictionary.mostInUse(rows) + field.keysLearntSince(lastSweep)) + SMALL_DICTIONARY
+                            < dictionary.size()) {
                 replaceDictionary(field, cached);
             } else if ((crowded && projectedRows > 0) || field.wasServedSince(lastSweep)) {
                 cached.forEach(column -> column.shedUnusedSince(lastSweep));

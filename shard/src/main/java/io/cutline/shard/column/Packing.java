@@ -30,6 +30,21 @@ public record Packing(long base, long step, long highest, long[] table) {
         return packed;
     }
 
+    /** What the lowest code from this one on is written as. This one lies within those that it can write. */
+    public long atLeast(long code) {
+        long below = atMost(code);
+        return decode(below) == code ? below : below + 1;
+    }
+
+    /** The same for the highest code up to this one. */
+    public long atMost(long code) {
+        if (table == null) {
+            return Long.divideUnsigned(code - base, step);
+        }
+        int found = Arrays.binarySearch(table, code);
+        return found >= 0 ? found : ~found - 1;
+    }
+
     /** The distance between two codes, in steps. */
     long steps(long distance) {
         return step == 1 ? distance : distance / step;

@@ -19,31 +19,6 @@ public final class Places {
         }
     }
 
-    /**
-     * As {@link #replace}, for codes that come in the list's own order, and perhaps again from its start. That needs no hash table.
-     *
-     * @param last the place of the code before these, or 0
-     * @return the place of the last of these
-     */
-    public int replaceInOrder(long[] codes, int from, int to, int last) {
-        int place = last;
-        for (int i = from; i < to; i++) {
-            int found = find(codes[i], place, list.length);
-            place = found < list.length ? found : find(codes[i], 0, place);
-            assert list[place] == codes[i];
-            codes[i] = place;
-        }
-        return place;
-    }
-
-    private int find(long code, int from, int to) {
-        int place = from;
-        while (place < to && list[place] != code) {
-            place++;
-        }
-        return place;
-    }
-
     private synchronized long[] makeSlots() {
         if (slots == null) {
             long[] table = new long[4 * Integer.highestOneBit(list.length + 1)];

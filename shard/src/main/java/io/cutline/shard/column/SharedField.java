@@ -15,6 +15,8 @@ public final class SharedField {
     private volatile long projectedAtTick;
     private volatile long projectedRows;
     private volatile long servedAtTick = -1;
+    private volatile long learntAtTick = -1;
+    private volatile long learntKeys;
 
     SharedField(Column column, int slot, Dictionary dictionary, Function<Column, SharedField> siblings) {
         this.siblings = siblings;
@@ -63,6 +65,18 @@ public final class SharedField {
     public void projectedAt(long tick, long rows) {
         projectedRows = rows;
         projectedAtTick = tick;
+        askedAt(tick);
+    }
+
+    /** Says that so many numbers of other indices stand for its values. */
+    public void learntAt(long tick, long keys) {
+        learntKeys = keys;
+        learntAtTick = tick;
+        askedAt(tick);
+    }
+
+    long keysLearntSince(long tick) {
+        return learntAtTick >= tick ? learntKeys : 0;
     }
 
     /** Says that a large projection has given a scan this field. Its arrays are then too large to keep only to fall back on. */

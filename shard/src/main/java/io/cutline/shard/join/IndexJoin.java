@@ -24,7 +24,8 @@ public record IndexJoin(
         for (NumberSet set : sets) {
             int shard = set.extent().name().shard();
             if (shard <= last || shard >= origin.shards()) {
-                throw new IllegalArgumentException("shard %d follows %d, of %d".formatted(shard, last, origin.shards()));
+                throw new IllegalArgumentException(
+                        "shard %d follows %d, of %d".formatted(shard, last, origin.shards()));
             }
             last = shard;
         }

@@ -1,35 +1,39 @@
 package io.cutline.shard.projection;
 
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.slab.Homes;
+import io.cutline.shard.slab.KeyIds;
+import io.cutline.shard.slab.Sight;
+import io.cutline.shard.slab.Slabs;
+import io.cutline.shard.slab.Sought;
+import io.cutline.shard.slab.Stored;
 import java.util.List;
+import java.util.Map;
 
-/** What a projection has for a scan. Its memory is not freed until this is closed. For one thread. */
-public final class ProjectedRows implements AutoCloseable {
-    private final List<RunReader> runs;
-    private final List<ShardReader> others;
-    private final Runnable release;
-
-    ProjectedRows(List<RunReader> runs, List<ShardReader> others, Runnable release) {
-        this.runs = runs;
-        this.others = others;
-        this.release = release;
-    }
-
-    public static ProjectedRows none(List<ShardReader> readers) {
-        return new ProjectedRows(List.of(), readers, () -> {});
-    }
-
-    public List<RunReader> runs() {
-        return runs;
-    }
-
-    /** The readers whose rows are in none of the runs. */
-    public List<ShardReader> others() {
-        return others;
+/**
+ * What a projection has for a scan. Its memory is not freed until this is closed, once. Any thread may read it.
+ *
+ * @param sight the numbers of the readers whose rows it has
+ * @param members the member for each of those, in turn
+ * @param others the rest of the readers
+ * @param columns how it holds each field that the scan needs
+ */
+public record ProjectedRows(
+        Slabs.Held slabs,
+        Sight sight,
+        List<Integer> members,
+        List<ShardReader> others,
+        Map<SharedField, Stored> columns,
+        KeyIds ids)
+        implements AutoCloseable {
+    /** Says what a scan wants of a projection. It is called once that has the readers' writes, and again if homes have moved meanwhile. */
+    public interface Search {
+        Sought in(Homes homes, KeyIds ids);
     }
 
     @Override
     public void close() {
-        release.run();
+        slabs.close();
     }
 }

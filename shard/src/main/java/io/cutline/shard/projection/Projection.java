@@ -1,307 +1,398 @@
 package io.cutline.shard.projection;
 
-import io.cutline.core.memory.ChildPool;
-import io.cutline.shard.ProjectionMode;
+import com.google.common.collect.Lists;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.SharedField;
-import io.cutline.shard.part.Change;
+import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.Part;
 import io.cutline.shard.part.PartsReader;
-import io.cutline.shard.projection.NativeMemory.NoRoomException;
+import io.cutline.shard.slab.Aids;
+import io.cutline.shard.slab.KeyIds;
+import io.cutline.shard.slab.Loader;
+import io.cutline.shard.slab.LooseRows;
+import io.cutline.shard.slab.NoRoomException;
+import io.cutline.shard.slab.Rewrite;
+import io.cutline.shard.slab.RowName;
+import io.cutline.shard.slab.Sight;
+import io.cutline.shard.slab.Slabs;
+import io.cutline.shard.slab.Stored;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Some columns of a node's shards of an index, sorted by key at one moment and kept current from then on. Thread-safe. */
-final class Projection {
-    /** It is worn once it has followed one write for this many sorted rows. */
-    private static final int ROWS_PER_WRITE = 8;
+/**
+ * Some columns of a node's shards of an index, laid out by key and kept current. Any thread may read and follow. Whatever rewrites
+ * slabs is for one thread at a time.
+ */
+final class Projection implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Projection.class);
 
-    private static final int FEW_WRITES = 256;
+    /** Keys with no number get a slab for so many rows, until there are {@link #MANY_SLABS}. */
+    private static final int ROWS_PER_SMALL_SLAB = 1 << 16;
 
-    /** Writes are kept on the heap, so beyond this many a large projection allows only one for {@link #ROWS_PER_FURTHER_WRITE}. */
-    private static final int MANY_WRITES = 2_000_000;
+    private static final int ROWS_PER_LARGE_SLAB = 1 << 22;
+    private static final int MANY_SLABS = 64;
 
-    private static final int ROWS_PER_FURTHER_WRITE = 128;
-    private static final int HEAP_BYTES_PER_ENDED_ROW = 24;
-    private static final int ROWS_PER_HEAP_BYTE = 2;
+    /** In a join index, one row in this many is expected to have such a key. */
+    private static final int ROWS_PER_UNNUMBERED = 1024;
 
-    interface Progress {
-        /** May let other work run, or give the build up. */
-        void made(WaitingWrites waiting) throws NoRoomException;
-    }
+    /** It is laid out afresh once it would get this many times as many slabs. */
+    private static final int MOST_GROWTH = 8;
 
-    /** What the shards had been written through when {@code added} was taken. */
-    private record Followed(long[] seqNos, Run added, long writes, long heapBytes) {}
+    /** The writes since its runs may take one part in this many of the budget for columns. Beyond half of that, old readers give way. */
+    private static final int FOLLOWED_SHARE = 4;
 
-    /** What is so for every reader at or past some numbers. */
-    private record Past(long[] seqNos, int epoch, int addedRows) {}
+    private static final int FEW_ROWS = 256;
 
-    private final NativeMemory memory;
-    private final Sorter.Sorted sorted;
-    private final long sortedHeapBytes;
-    private final Past asSorted;
-    private final Change[] applied;
-    private final Additions additions;
-    /** Its keeper, until it is dropped, and each scan. The last of them frees the memory. */
-    private final AtomicInteger users = new AtomicInteger(1);
-    /** Null once it could not follow a write. */
-    private volatile Followed followed;
+    /** A shard joins at a number that lagging cuts have passed, unless that would leave more than one row in this many to follow. */
+    private static final int ROWS_PER_FOLLOWED = 256;
+
+    private final PartRows source;
+    private final Slabs slabs;
+
+    private final ColumnCache cache;
+    private volatile Map<LiveShard, Member> members = Map.of();
+
     /** A second or two ago, which nearly every cut has passed. */
-    private volatile Past recent;
+    private volatile Sight recent = new Sight(new long[0], 0);
 
-    private Past newest;
-    /** It stops at its highest value, which is never settled. */
-    private char epoch = 1;
+    private Sight newest = recent;
 
-    private Projection(Change[] at, SharedField key, Sorter.Sorted sorted, NativeMemory memory, ColumnCache cache) {
-        this.sorted = sorted;
-        this.memory = memory;
-        applied = at;
-        asSorted = new Past(appliedSeqNos(), 0, 0);
-        sortedHeapBytes =
-                sorted.size() / ROWS_PER_HEAP_BYTE + sorted.positions().heapBytes();
-        recent = asSorted;
-        newest = asSorted;
-        additions = new Additions(members(), sorted.run(), key, cache);
-        publish(0);
+    Projection(SharedField key, KeyIds ids, Slabs slabs, ColumnCache cache) {
+        this.source = new PartRows(key, ids);
+        this.slabs = slabs;
+        this.cache = cache;
     }
 
-    /**
-     * Empty if a shard cannot be read, or if the key has no codes.
-     *
-     * @param progress is asked often, since the writes that arrive meanwhile wait on the heap
-     */
-    static Optional<Projection> build(
-            ProjectionMode mode,
-            Members members,
-            SharedField key,
-            Supplier<Set<SharedField>> fields,
-            ChildPool pool,
-            ColumnCache cache,
-            Progress progress)
-            throws IOException, NoRoomException {
-        List<PartsReader> readers = new ArrayList<>();
-        Change[] at = new Change[members.size()];
-        NativeMemory memory = new NativeMemory(pool);
-        Optional<Projection> built = Optional.empty();
-        try {
-            for (int member = 0; member < at.length; member++) {
-                at[member] = members.get(member).lastChange();
-                if (!(members.get(member).openReader(at[member].seqNo()) instanceof Shard.Opened.Ready(var reader))) {
-                    return built;
-                }
-                readers.add((PartsReader) reader);
-            }
-            WaitingWrites waiting = new WaitingWrites(members, at);
-            Optional<Projection> sorted = new Sorter(mode, members, readers, pool, memory, () -> progress.made(waiting))
-                    .sort(key, fields)
-                    .map(run -> new Projection(at, key, run, memory, cache));
-            sorted.ifPresent(projection -> projection.takeIn(waiting));
-            built = sorted;
-            return built;
-        } finally {
-            readers.forEach(PartsReader::close);
-            if (built.isEmpty()) {
-                memory.close();
+    /** @param originShards 0 if it has no origin */
+    static int unnumberedSlabs(long allRows, int originShards) {
+        long rows = originShards == 0 ? allRows : allRows / ROWS_PER_UNNUMBERED;
+        return (int) Math.max(Math.clamp(rows / ROWS_PER_SMALL_SLAB, 1, MANY_SLABS), rows / ROWS_PER_LARGE_SLAB);
+    }
+
+    boolean isOutgrownBy(long rows) {
+        return slabs.homes().shards() == 0 && unnumberedSlabs(rows, 0) >= MOST_GROWTH * slabs.count();
+    }
+
+    Slabs slabs() {
+        return slabs;
+    }
+
+    KeyIds ids() {
+        return source.ids();
+    }
+
+    /** Null if the shard has none. One that was closed and opened again is another shard. */
+    Member memberOf(LiveShard shard) {
+        Member member = members.get(shard);
+        return member == null || member.isGone() ? null : member;
+    }
+
+    List<Member> members() {
+        return members.values().stream().filter(member -> !member.isGone()).toList();
+    }
+
+    boolean hasOnlyGroup(int group) {
+        return members.keySet().stream().allMatch(shard -> shard.settings().group() == group);
+    }
+
+    /** How the first reader's member holds these fields. Empty unless it has them all. */
+    Optional<Map<SharedField, Stored>> columnsFor(List<ShardReader> readers, Set<SharedField> fields) {
+        Map<SharedField, Stored> columns = new HashMap<>();
+        for (ShardReader reader : readers) {
+            Member member = memberOf(((PartsReader) reader).source());
+            if (member != null) {
+                member.columns().forEach(column -> columns.put(column.field(), column));
+                columns.keySet().retainAll(fields);
+                return columns.size() == fields.size() ? Optional.of(columns) : Optional.empty();
             }
         }
+        return Optional.empty();
     }
 
-    /** Before anyone else has the projection. */
-    private synchronized void takeIn(WaitingWrites waiting) {
-        long writes = 0;
-        for (int member = 0; member < applied.length; member++) {
-            for (Change change : waiting.of(member)) {
-                if (!apply(member, change)) {
-                    stopFollowing();
-                    return;
-                }
-                applied[member] = change;
-                writes++;
-            }
-        }
-        publish(writes);
-    }
-
-    boolean has(Collection<SharedField> needed) {
-        return sorted.fields().containsAll(needed);
-    }
-
-    /** False once a field's dictionary has been started afresh. It is then still right, but must be given keys as text. */
-    boolean sharesDictionaries() {
-        return sorted.run().codes().entrySet().stream()
-                .allMatch(column -> Objects.equals(
-                        column.getKey().dictionary(), column.getValue().dictionary()));
-    }
-
-    /** Whether lists of keys would read its rows in a much better order if they were sorted afresh. */
-    boolean isOutOfOrder(SharedField key, ProjectionMode mode) {
-        return KeyPlaces.repaysOrdering(key.dictionary(), sorted.translated(), mode);
-    }
-
-    int sortedRows() {
-        return sorted.size();
-    }
-
-    Members members() {
-        return sorted.index().members();
-    }
-
-    /** Whether a scan of some of its groups visits only their rows. */
-    boolean separatesGroups() {
-        return sorted.index().separatesGroups();
-    }
-
-    /** Empty if it has none of the readers' shards, if one of those readers is older than it is, or if it has been dropped. */
-    Optional<ProjectedRows> read(List<ShardReader> readers) {
-        Selection selection = Selection.of(readers, members());
-        long[] seqNos = selection.seqNos();
-        if (selection.read() == 0 || !reaches(seqNos, asSorted.seqNos())) {
+    /** Empty if it has none of the readers' shards with these fields and at their numbers, or if it has been closed. */
+    Optional<ProjectedRows> read(List<ShardReader> readers, Set<SharedField> fields, ProjectedRows.Search search) {
+        Optional<Map<SharedField, Stored>> columns = columnsFor(readers, fields);
+        if (columns.isEmpty()) {
             return Optional.empty();
         }
-        Followed known = followed;
-        if (known != null && !reaches(known.seqNos(), seqNos)) {
-            follow();
-            known = followed;
+        Fitness fitness = new Fitness(columns.get().values());
+        List<Member> read = new ArrayList<>(readers.size());
+        List<ShardReader> others = new ArrayList<>();
+        long[] seqNos = {};
+        Sight lately = recent;
+        int settledRound = lately.settledRound();
+        for (ShardReader reader : readers) {
+            Member member = memberOf(((PartsReader) reader).source());
+            if (member != null && member.followed() < reader.seqNo()) {
+                CpuScheduler.keepingCore(() -> Effort.unstoppable(() -> follow(member)));
+            }
+            seqNos = member == null ? seqNos : covering(seqNos, member.number);
+            if (member != null && seqNos[member.number] == Sight.ABSENT && fitness.serves(member, reader.seqNo())) {
+                seqNos[member.number] = reader.seqNo();
+                settledRound = reader.seqNo() >= lately.of(member.number) ? settledRound : 0;
+                read.add(member);
+            } else {
+                others.add(reader);
+            }
         }
-        if (known == null || users.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+        Sight sight = new Sight(seqNos, settledRound);
+        Optional<Slabs.Held> held = read.isEmpty() ? Optional.empty() : slabs.hold(homes -> search.in(homes, ids()));
+        // Before the slabs were held, they may have been written without some of that.
+        if (held.isPresent() && !read.stream().allMatch(member -> fitness.serves(member, sight.of(member.number)))) {
+            held.get().close();
             return Optional.empty();
         }
-        Past lately = recent;
-        Past past = reaches(seqNos, lately.seqNos()) ? lately : asSorted;
-        // Only its origin tells that an added row is of a shard that is not read.
-        int addedRows = selection.readsEveryMember() ? past.addedRows() : 0;
-        List<RunReader> runs = List.of(
-                new RunReader(known.added(), selection, past.epoch(), addedRows),
-                new RunReader(sorted.run(), selection, past.epoch(), sorted.size()));
-        return Optional.of(new ProjectedRows(runs, selection.others(), this::release));
+        List<Integer> numbers = Lists.transform(read, member -> member.number);
+        return held.map(found -> new ProjectedRows(found, sight, numbers, others, columns.get(), ids()));
     }
 
-    /** Its keeper calls this once, to drop it. */
-    void release() {
-        int left = users.decrementAndGet();
-        assert left >= 0;
-        if (left == 0) {
-            free();
+    /** Members mostly share one list of columns, which it need look through only once. */
+    private static final class Fitness {
+        private final Collection<Stored> needed;
+        private List<Stored> sufficient;
+
+        Fitness(Collection<Stored> needed) {
+            this.needed = needed;
         }
-    }
 
-    private synchronized void free() {
-        stopFollowing();
-        additions.free();
-        memory.close();
-    }
-
-    private static boolean reaches(long[] seqNos, long[] least) {
-        for (int member = 0; member < seqNos.length; member++) {
-            if (seqNos[member] != Selection.UNREAD && seqNos[member] < least[member]) {
+        @SuppressWarnings("ReferenceEquality")
+        boolean serves(Member member, long seqNo) {
+            if (seqNo > member.followed() || seqNo < member.floor() || member.isGone()) {
                 return false;
             }
+            List<Stored> columns = member.columns();
+            sufficient = columns == sufficient || columns.containsAll(needed) ? columns : null;
+            return sufficient != null;
         }
-        return true;
     }
 
-    /** Follows, and notes what is settled. Call it about once a second. */
-    synchronized void advance() {
-        follow();
-        if (followed != null && !Arrays.equals(newest.seqNos(), followed.seqNos())) {
-            recent = newest;
-            if (epoch < Character.MAX_VALUE) {
-                epoch++;
-            }
-            newest = new Past(followed.seqNos(), epoch - 1, additions.size());
+    private static long[] covering(long[] seqNos, int member) {
+        if (member < seqNos.length) {
+            return seqNos;
         }
+        long[] longer = Arrays.copyOf(seqNos, 2 * member + 1);
+        Arrays.fill(longer, seqNos.length, longer.length, Sight.ABSENT);
+        return longer;
+    }
+
+    private static Sight sightOf(Collection<Member> some, ToLongFunction<Member> seqNo, int round) {
+        long[] seqNos = {};
+        for (Member member : some) {
+            seqNos = covering(seqNos, member.number);
+            seqNos[member.number] = seqNo.applyAsLong(member);
+        }
+        return new Sight(seqNos, round);
     }
 
     /** Takes in every write so far. */
-    synchronized void follow() {
-        Followed before = followed;
-        if (before == null) {
-            return;
-        }
-        boolean whole = false;
+    void follow() {
+        members.values().forEach(this::follow);
+    }
+
+    private void follow(Member member) {
         try {
-            whole = applyAll(before.writes());
-        } finally {
-            // Half a write cannot be undone.
-            if (!whole) {
-                stopFollowing();
+            member.follow(source, slabs, this::requireRoom);
+        } catch (NoRoomException _) {
+            LOG.debug(
+                    "There is no room to follow the writes by {}", source.key().column());
+        } catch (IOException | RuntimeException e) {
+            if (!slabs.isClosed() && !member.shard.isClosed()) {
+                LOG.warn(
+                        "A projection by {} could not follow its writes",
+                        source.key().column(),
+                        e);
             }
         }
     }
 
-    /** The changes are let go of too, or they would pile up. */
-    private void stopFollowing() {
-        followed = null;
-        Arrays.fill(applied, null);
+    private void requireRoom() {
+        if (isOverfull()) {
+            throw new NoRoomException();
+        }
     }
 
-    private boolean applyAll(long writesBefore) {
-        long writes = writesBefore;
-        for (int member = 0; member < applied.length; member++) {
-            for (Change change = applied[member].next(); change != null; change = change.next()) {
-                if (change.isLost() || !apply(member, change)) {
-                    return false;
+    /** Whether the writes since its runs take half of what they may. */
+    boolean isCrowded() {
+        return 2 * slabs.followedBytes() > cache.budgetBytes() / FOLLOWED_SHARE;
+    }
+
+    /** Whether writes have come faster than slabs could take them in. */
+    boolean isOverfull() {
+        return slabs.followedBytes() > cache.budgetBytes() / FOLLOWED_SHARE;
+    }
+
+    /** Follows, and notes what is settled. About once a second, on one thread at a time. */
+    void advance() {
+        members.values().stream().filter(member -> member.shard.isClosed()).forEach(Member::leave);
+        follow();
+        int round = slabs.endRound();
+        recent = newest;
+        // A member that is in the middle of following has marked writes beyond its number, but not beyond its shard's.
+        newest = sightOf(members(), member -> member.shard.maxSeqNo(), round);
+        members().forEach(Member::holdWrites);
+    }
+
+    /**
+     * Settles the writes that no reader is below any more.
+     *
+     * @param joining members whose rows the slabs are being given
+     */
+    Rewrite settle(List<Member> joining, Aids aids, Runnable checkpoint) {
+        boolean crowded = isCrowded();
+        Sight lately = recent;
+        List<Member> all = Stream.concat(joining.stream(), members().stream()).toList();
+        Sight settled = sightOf(
+                all,
+                member ->
+                        member.raiseFloor(Math.max(member.shard.floorSeqNo(), crowded ? lately.of(member.number) : -1)),
+                0);
+        List<Stored> columns = all.stream()
+                .map(Member::columns)
+                .distinct()
+                .flatMap(List::stream)
+                .distinct()
+                .sorted(Comparator.comparing(column -> column.field().column().name()))
+                .toList();
+        return new Rewrite(columns, settled, aids, checkpoint);
+    }
+
+    /** The number at which a shard should join, if no reader says. */
+    static long laggingSeqNo(LiveShard shard) {
+        return shard.maxSeqNo() - FEW_ROWS - shard.count() / ROWS_PER_FOLLOWED;
+    }
+
+    /**
+     * Copies some shards' rows into the slabs, as new members that then take the place of any that those shards had.
+     *
+     * @param start gives a number for each shard. It joins there, or at its floor if that is higher
+     */
+    void admit(List<LiveShard> shards, ToLongFunction<LiveShard> start, List<Stored> columns, Aids aids, Crew crew) {
+        BitSet taken = slabs.present();
+        members.values().forEach(member -> taken.set(member.number));
+        List<Member> joining = new ArrayList<>();
+        boolean joined = false;
+        try (Loader loader = slabs.loader()) {
+            for (LiveShard shard : shards) {
+                int number = taken.nextClearBit(0);
+                if (number >= RowName.MOST_MEMBERS) {
+                    throw new NoRoomException();
                 }
-                applied[member] = change;
-                writes++;
+                taken.set(number);
+                joining.add(leased(number, shard, columns, start.applyAsLong(shard)));
+            }
+            Runnable checkpoint = holdingWrites(joining, crew.checkpoint());
+            Queue<Member> unread = new ConcurrentLinkedQueue<>(joining);
+            crew.forEach(crew.threads(), _ -> gather(unread, columns, loader, checkpoint));
+            Rewrite rewrite = settle(joining, aids, checkpoint);
+            crew.atMost(slabs.loadsAtOnce(loader)).forEach(slabs.count(), slab -> slabs.load(slab, rewrite, loader));
+            welcome(joining);
+            joined = true;
+        } finally {
+            if (!joined) {
+                joining.forEach(Member::leave);
             }
         }
-        if (writes > writesBefore) {
-            publish(writes);
-        }
-        return true;
     }
 
-    private boolean apply(int member, Change change) {
-        assert Thread.holdsLock(this);
-        if (change.superseded() > asSorted.seqNos()[member]) {
-            additions.end(member, change.superseded(), change.seqNo(), epoch);
-        } else if (change.superseded() != Change.NO_ROW) {
-            int row = sorted.positions().find(member, change.superseded());
-            if (row != Positions.LEFT_OUT) {
-                sorted.run().endVersions().mark(row, change.seqNo());
-                sorted.table().setStamp(row, epoch);
+    /** The shard's floor may rise until the member holds it. */
+    private static Member leased(int number, LiveShard shard, List<Stored> columns, long seqNo) {
+        Member member = new Member(number, shard, columns, seqNo);
+        long floor = Math.min(shard.floorSeqNo(), shard.maxSeqNo());
+        if (floor <= seqNo) {
+            return member;
+        }
+        Member higher = new Member(number, shard, columns, floor);
+        member.leave();
+        return higher;
+    }
+
+    private Runnable holdingWrites(List<Member> joining, Runnable checkpoint) {
+        AtomicLong heldAtTick = new AtomicLong(cache.tick());
+        return () -> {
+            checkpoint.run();
+            if (slabs.isClosed()) {
+                throw new NoRoomException();
+            }
+            if (heldAtTick.get() != cache.tick()) {
+                heldAtTick.set(cache.tick());
+                joining.forEach(Member::holdWrites);
+            }
+        };
+    }
+
+    private void gather(Queue<Member> unread, List<Stored> columns, Loader loader, Runnable checkpoint) {
+        LooseRows rows = new LooseRows(columns);
+        Runnable afterSome = () -> {
+            checkpoint.run();
+            if (loader.isEnough(rows)) {
+                loader.add(rows, checkpoint);
+                rows.clear();
+            }
+        };
+        for (Member member = unread.poll(); member != null; member = unread.poll()) {
+            long seqNo = member.followed();
+            if (!(member.shard.openReader(seqNo) instanceof Shard.Opened.Ready(PartsReader reader))) {
+                member.leave();
+                continue;
+            }
+            try (reader) {
+                for (Part part : reader.parts()) {
+                    int end = part.rowsThrough(seqNo);
+                    if (end > 0) {
+                        source.copy(
+                                member, part, 0, end, row -> part.endVersions().isVisible(row, seqNo), rows, afterSome);
+                    }
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
         }
-        return !change.addsRow() || additions.add(member, change);
+        loader.add(rows, checkpoint);
     }
 
-    private void publish(long writes) {
-        Run added = additions.snapshot();
-        long endsBytes = sortedHeapBytes
-                + (long) HEAP_BYTES_PER_ENDED_ROW * sorted.run().endVersions().count();
-        followed = new Followed(appliedSeqNos(), added, writes, endsBytes + additions.bytes());
-    }
-
-    private long[] appliedSeqNos() {
-        return Arrays.stream(applied).mapToLong(Change::seqNo).toArray();
-    }
-
-    /** Rises with each write, and reaches 1 when it is time to sort afresh. */
-    double wear() {
-        Followed known = followed;
-        int rows = sorted.size();
-        double writesAllowed =
-                FEW_WRITES + Math.min(rows / ROWS_PER_WRITE, MANY_WRITES + rows / ROWS_PER_FURTHER_WRITE);
-        return known == null ? Double.POSITIVE_INFINITY : known.writes() / writesAllowed;
+    /** Lets scans read members whose rows all the slabs have. */
+    void welcome(List<Member> joining) {
+        Map<LiveShard, Member> all = new HashMap<>();
+        members().forEach(member -> all.put(member.shard, member));
+        List<Member> replaced = new ArrayList<>();
+        joining.forEach(
+                member -> Optional.ofNullable(all.put(member.shard, member)).ifPresent(replaced::add));
+        members = all;
+        replaced.forEach(Member::leave);
+        joining.forEach(slabs.isClosed() ? Member::leave : this::follow);
     }
 
     long heapBytes() {
-        Followed known = followed;
-        return known == null ? 0 : known.heapBytes();
+        return slabs.followedBytes()
+                + slabs.homes().heapBytes()
+                + (slabs.homes().shards() == 0 ? ids().heapBytes() : 0);
     }
 
-    long offHeapBytes() {
-        return memory.bytes();
+    /** Frees each slab as soon as no scan is reading it. */
+    @Override
+    public void close() {
+        slabs.close();
+        members.values().forEach(Member::leave);
     }
 }

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -33,10 +34,6 @@ final class BatchBuilder {
     private final int targetRows;
     private final long textColumns;
     private int rows;
-    /** Null unless rows come in the order of a list. */
-    private WantedCodes ordering;
-
-    private int lastPlace;
 
     /** Of the text in the batch, as strings. */
     private long bytes;
@@ -45,27 +42,30 @@ final class BatchBuilder {
     private int rowsAtOnce = Batch.TARGET_ROWS;
 
     BatchBuilder(List<SharedField> fields, MemoryAccount memory) {
-        this(fields, _ -> null, memory);
+        this(fields, _ -> null, _ -> null, memory);
     }
 
     /** For a scan's output, which has only rows that passed the filter. */
     BatchBuilder(List<SharedField> fields, Filter passed, MemoryAccount memory) {
-        this(fields, passed::placesOf, memory);
+        this(fields, passed::placesOf, _ -> null, memory);
     }
 
-    private BatchBuilder(List<SharedField> fields, Function<SharedField, WantedCodes> lists, MemoryAccount memory) {
-        fields.forEach(field -> columns.add(new Gatherer(field, lists.apply(field))));
+    /** @param given for each field, null unless it is not read from the rows */
+    BatchBuilder(List<SharedField> fields, List<GivenCodes> given, MemoryAccount memory) {
+        this(fields, _ -> null, given::get, memory);
+    }
+
+    private BatchBuilder(
+            List<SharedField> fields,
+            Function<SharedField, WantedCodes> lists,
+            IntFunction<GivenCodes> given,
+            MemoryAccount memory) {
+        fields.forEach(field -> columns.add(new Gatherer(field, lists.apply(field), given.apply(columns.size()))));
         reservation = new Reservation(memory);
         targetRows = Batch.targetRows(fields.size());
         textColumns = fields.stream()
                 .filter(field -> field.column().type().storage() == Type.Storage.OBJECT)
                 .count();
-    }
-
-    /** Says that rows will come in the order of this list's values, once or a few times over. */
-    BatchBuilder inOrderOf(WantedCodes list) {
-        ordering = list;
-        return this;
     }
 
     int rows() {
@@ -86,7 +86,7 @@ final class BatchBuilder {
         int[] own = from == 0 ? picked : Arrays.copyOfRange(picked, from, from + count);
         int taken = count;
         for (Gatherer column : columns) {
-            taken = column.add(slice, own, taken, rows);
+            taken = column.add(slice, own, from, taken, rows);
         }
         rowsAtOnce = Math.min(2 * (taken < count ? taken : rowsAtOnce), Batch.TARGET_ROWS);
         rows += taken;
@@ -128,6 +128,8 @@ final class BatchBuilder {
         /** Null unless it gathers places in this list. */
         private final WantedCodes list;
 
+        private final GivenCodes given;
+
         private final Type type;
         private long[] codes = {};
         private Object[] strings = {};
@@ -143,15 +145,19 @@ final class BatchBuilder {
         /** Where the batch's bytes stood when this column began to read. */
         private long bytesBefore;
 
-        Gatherer(SharedField field, WantedCodes list) {
+        Gatherer(SharedField field, WantedCodes list, GivenCodes given) {
+            this.given = given;
             this.field = field;
             this.list = list;
-            this.type = list == null ? field.column().type() : Type.INTEGER;
+            this.type =
+                    given != null ? given.type : list == null ? field.column().type() : Type.INTEGER;
         }
 
-        /** Says how many of the rows fit. */
-        int add(RowValues slice, int[] picked, int count, int offset) {
-            if (!slice.equals(current)) {
+        /** Says how many of the rows fit. They were picked from the position {@code from} on. */
+        int add(RowValues slice, int[] picked, int from, int count, int offset) {
+            if (given != null) {
+                source = given.from(from);
+            } else if (!slice.equals(current)) {
                 current = slice;
                 source = type.isArray() ? null : slice.codes(field);
             }
@@ -215,11 +221,7 @@ final class BatchBuilder {
             }
             Places places = list.placesIn(source.dictionary());
             source.read(picked, count, codes, offset);
-            if (list.equals(ordering)) {
-                lastPlace = places.replaceInOrder(codes, offset, offset + count, lastPlace);
-            } else {
-                places.replace(codes, offset, offset + count);
-            }
+            places.replace(codes, offset, offset + count);
             return count;
         }
 
@@ -264,12 +266,26 @@ final class BatchBuilder {
                 }
                 return new ObjectVector(type, values);
             }
+            if (given != null && given.areTags()) {
+                makeNegativesNull(rows);
+            }
             if (type != Type.DOUBLE) {
                 return new LongVector(type, Arrays.copyOf(codes, rows), takeNulls(rows));
             }
             double[] values = new double[rows];
             Arrays.setAll(values, row -> Coding.toDouble(codes[row]));
             return new DoubleVector(values, takeNulls(rows));
+        }
+
+        private void makeNegativesNull(int rows) {
+            long all = 0;
+            for (int row = 0; row < rows; row++) {
+                all |= codes[row];
+            }
+            for (int row = 0; all < 0 && row < rows; row++) {
+                nulls.set(row, codes[row] < 0);
+                codes[row] = Math.max(0, codes[row]);
+            }
         }
 
         private boolean[] takeNulls(int rows) {

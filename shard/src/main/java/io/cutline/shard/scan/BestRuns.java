@@ -3,87 +3,102 @@ package io.cutline.shard.scan;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.SharedField;
-import io.cutline.shard.projection.RunReader;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntroSelector;
 
-/** Gives a sorting sink the best matches of projections first, so that its bound spares the rest from being read. */
+/** Gives a sorting sink the best matches of a projection first, so that its bound spares the rest from being read. */
 final class BestRuns extends IntroSelector {
     private static final int FIRST_BATCH_ROWS = 128;
+    private static final int MOST_ROWS_HELD = 1 << 15;
 
-    private final KeyedScan scan;
     private final SharedField field;
     private final Ranking ranking;
-    private final BatchBuilder output;
+    private final SlabOutput output;
     private final Scanner.Rows sink;
-    // The matches of one run that are still in the running.
-    private int[] rows = {};
+    private final List<SlabRows> sources = new ArrayList<>();
+    private final int[] someRows = new int[Scan.RUN_ROWS];
+    private final int[] someHandles = new int[Scan.RUN_ROWS];
+    private CodeReader codes;
+    private long bound;
+
+    /** For each match in order of arrival: its source, its row and its handle. */
+    private int[] matches = {};
+
+    // Those that are still in the running.
+    private int[] running = {};
     private long[] ranks = {};
     private int size;
     private long pivot;
 
-    BestRuns(KeyedScan scan, SharedField field, Ranking ranking, BatchBuilder output, Scanner.Rows sink) {
-        this.scan = scan;
+    BestRuns(SharedField field, Ranking ranking, SlabOutput output, Scanner.Rows sink) {
         this.field = field;
         this.ranking = ranking;
         this.output = output;
         this.sink = sink;
+        bound = ranking.ofBound(sink.bound());
     }
 
-    /** Says whether the sink wants more. */
-    boolean run(List<RunReader> runs) {
-        Comparator<RunReader> byRank = Comparator.comparingLong(run -> ranking.ofColumn(run.codes(field)));
-        for (RunReader run : runs.stream().sorted(byRank.reversed()).toList()) {
-            long bound = ranking.ofBound(sink.bound());
-            CodeReader codes = run.codes(field);
-            if (ranking.ofColumn(codes) >= bound) {
-                scan.all(run, (found, count) -> add(codes, bound, found, count));
-                if (!send(run)) {
-                    return false;
-                }
-            }
+    /** As {@link SlabScan.Matches}. */
+    boolean add(SlabRows source, int[] rows, int[] handles, int count) {
+        if (sources.isEmpty() || !sources.getLast().equals(source)) {
+            sources.add(source);
+            codes = source.codes(field);
         }
-        return true;
-    }
-
-    private boolean add(CodeReader codes, long bound, int[] found, int count) {
-        rows = ArrayUtil.grow(rows, size + count);
+        matches = ArrayUtil.grow(matches, 3 * (size + count));
+        running = ArrayUtil.grow(running, size + count);
         ranks = ArrayUtil.grow(ranks, size + count);
         int first = size;
-        codes.read(found, count, ranks, first);
+        codes.read(rows, count, ranks, first);
         for (int i = 0; i < count; i++) {
-            rows[size] = found[i];
-            ranks[size] = ranking.of(codes.isNull(found[i]), ranks[first + i]);
+            matches[3 * size] = sources.size() - 1;
+            matches[3 * size + 1] = rows[i];
+            matches[3 * size + 2] = handles[i];
+            running[size] = size;
+            ranks[size] = ranking.of(codes.isNull(rows[i]), ranks[first + i]);
             size += ranks[size] >= bound ? 1 : 0;
         }
-        return true;
+        return size < MOST_ROWS_HELD || send();
     }
 
-    /** Each round takes more, in case the sink wants very many. */
-    private boolean send(RunReader run) {
+    /** Gives what it holds, and says whether the sink wants more. Each round takes more, in case the sink wants very many. */
+    boolean send() {
         for (int most = FIRST_BATCH_ROWS; size > 0; most *= 2) {
             int first = Math.max(0, size - most);
             if (first > 0) {
                 select(0, size, first);
             }
-            for (int from = first; from < size; ) {
-                from += output.add(run, rows, from, size);
-                if (!sink.accept(output.build())) {
-                    return false;
-                }
+            Arrays.sort(running, first, size);
+            if (!give(first) || !output.flush()) {
+                return false;
             }
             keepWithinBound(first);
         }
         return true;
     }
 
+    private boolean give(int first) {
+        for (int next = first; next < size; ) {
+            int source = matches[3 * running[next]];
+            int count = 0;
+            for (; next < size && count < someRows.length && matches[3 * running[next]] == source; next++) {
+                someRows[count] = matches[3 * running[next] + 1];
+                someHandles[count++] = matches[3 * running[next] + 2];
+            }
+            if (!output.add(sources.get(source), someRows, someHandles, count)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private void keepWithinBound(int end) {
-        long bound = ranking.ofBound(sink.bound());
+        bound = ranking.ofBound(sink.bound());
         size = 0;
         for (int i = 0; i < end; i++) {
-            rows[size] = rows[i];
+            running[size] = running[i];
             ranks[size] = ranks[i];
             size += ranks[i] >= bound ? 1 : 0;
         }
@@ -101,9 +116,9 @@ final class BestRuns extends IntroSelector {
 
     @Override
     protected void swap(int i, int j) {
-        int row = rows[i];
-        rows[i] = rows[j];
-        rows[j] = row;
+        int match = running[i];
+        running[i] = running[j];
+        running[j] = match;
         long rank = ranks[i];
         ranks[i] = ranks[j];
         ranks[j] = rank;

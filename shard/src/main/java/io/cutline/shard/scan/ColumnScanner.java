@@ -2,7 +2,6 @@ package io.cutline.shard.scan;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
-import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ScanSpec;
@@ -12,12 +11,10 @@ import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.projection.ProjectedRows;
 import io.cutline.shard.projection.Projections;
-import io.cutline.shard.projection.RunReader;
+import io.cutline.shard.slab.Rows;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
@@ -55,28 +52,26 @@ public final class ColumnScanner implements Scanner {
         if (keys.isEmpty()) {
             return scanParts(readers, sort, sink);
         }
-        KeyedScan scan = new KeyedScan(filter, keys.get(), fields, sink.memory());
-        Set<SharedField> needed = fieldsRead(sort);
+        KeyedScan keyed = new KeyedScan(filter, keys.get(), fields, output);
         List<ShardReader> rest = readers;
-        try (ProjectedRows projected = projections.read(readers, KeyedScan.need(keys.get(), needed, readers))) {
-            List<RunReader> runs = projected.runs();
-            if (!runs.isEmpty()
-                    && runs.stream()
-                            .allMatch(
-                                    run -> scan.canRead(run) && needed.stream().allMatch(run::holds))) {
-                boolean more =
-                        sort.isPresent() ? bestOfRuns(scan, runs, sort.get(), sink) : allOfRuns(scan, runs, sink);
-                rest = more ? projected.others() : List.of();
+        long visited = 0;
+        try (ProjectedRows projected = projections
+                .read(readers, keyed.need(sort, readers), keyed::seek)
+                .orElse(null)) {
+            if (projected != null && keyed.open(projected, sink).orElse(null) instanceof SlabScan scan) {
+                rest = scan.run(SlabScan.Work.of(projected), sort) ? projected.others() : List.of();
+                visited = scan.visited();
             }
         }
-        return scan.visited() + (rest.isEmpty() ? 0 : scanParts(rest, sort, sink));
+        return visited + (rest.isEmpty() ? 0 : scanParts(rest, sort, sink));
     }
 
     @Override
     public Sharing sharing(List<ShardReader> readers, Optional<SortKey> first) {
         Optional<SortKey> sort = usable(first);
         return keysToProject(readers, sort)
-                .map(keys -> projections.sharing(readers, KeyedScan.need(keys, fieldsRead(sort), readers)))
+                .map(keys ->
+                        projections.sharing(readers, new KeyedScan(filter, keys, fields, output).need(sort, readers)))
                 .orElse(Sharing.NONE);
     }
 
@@ -87,7 +82,7 @@ public final class ColumnScanner implements Scanner {
 
     /** The list to look up in a projection. Empty if the shards are better read from their parts. */
     private Optional<InList> keysToProject(List<ShardReader> readers, Optional<SortKey> sort) {
-        if (spec.columns().stream().anyMatch(column -> column.type().isArray() || column.isNested())) {
+        if (!canProject(spec)) {
             return Optional.empty();
         }
         boolean forced = projections.mode().isForced();
@@ -96,34 +91,8 @@ public final class ColumnScanner implements Scanner {
                         forced || sort.isEmpty() || keys.values().size() <= SORTED_KEYS_PER_SHARD * readers.size());
     }
 
-    private Set<SharedField> fieldsRead(Optional<SortKey> sort) {
-        Set<SharedField> read = new HashSet<>(output);
-        Exprs.columns(spec.filter()).stream().forEach(column -> read.add(fields.apply(column)));
-        spec.terms().forEach(terms -> read.add(fields.apply(terms.column())));
-        spec.bloomPredicates().forEach(bloom -> read.add(fields.apply(bloom.column())));
-        sort.ifPresent(key -> read.add(fields.apply(key.column())));
-        return read;
-    }
-
-    private boolean allOfRuns(KeyedScan scan, List<RunReader> runs, Rows sink) {
-        BatchBuilder page = new BatchBuilder(output, filter, sink.memory()).inOrderOf(scan.keys());
-        for (RunReader run : runs) {
-            boolean more = scan.all(run, (rows, count) -> page.addAll(run, rows, count, sink::accept));
-            if (!more) {
-                return false;
-            }
-        }
-        return page.rows() == 0 || sink.accept(page.build());
-    }
-
-    private boolean bestOfRuns(KeyedScan scan, List<RunReader> runs, SortKey key, Rows sink) {
-        return new BestRuns(
-                        scan,
-                        fields.apply(key.column()),
-                        Ranking.of(key),
-                        new BatchBuilder(output, filter, sink.memory()),
-                        sink)
-                .run(runs);
+    static boolean canProject(ScanSpec spec) {
+        return spec.columns().stream().noneMatch(column -> column.type().isArray() || column.isNested());
     }
 
     private long scanParts(List<ShardReader> readers, Optional<SortKey> sort, Rows sink) {

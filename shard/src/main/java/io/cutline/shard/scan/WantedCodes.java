@@ -10,11 +10,13 @@ import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.Places;
+import io.cutline.shard.slab.KeyIds;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -100,11 +102,15 @@ final class WantedCodes {
         return known.set != null ? known.set : known.makeSet();
     }
 
-    /** The codes of {@link #in}, each once, in an array that must not be changed. */
-    long[] eachIn(Dictionary dictionary) {
-        return dictionary != null && distinct
-                ? resolve(dictionary).present
-                : in(dictionary).codes();
+    /** The values' ids, each once, in an array that must not be changed. For a list that keeps places they stand in those. */
+    int[] idsIn(KeyIds ids) {
+        if (ids.dictionary() != null && distinct) {
+            return resolve(ids.dictionary()).byPlace;
+        }
+        long[] found = in(ids.dictionary()).codes().clone();
+        ids.findEach(found, found.length);
+        IntStream each = Arrays.stream(found).mapToInt(id -> (int) id);
+        return (values instanceof DoubleVector ? each.distinct() : each).toArray();
     }
 
     boolean needsOneRowEach() {

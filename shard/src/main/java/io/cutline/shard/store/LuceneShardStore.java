@@ -15,6 +15,7 @@ import io.cutline.shard.ShardStore;
 import io.cutline.shard.codec.CodeTables;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Dictionaries;
+import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.LocalNumberings;
 import io.cutline.shard.part.ChangeBacklog;
@@ -22,6 +23,7 @@ import io.cutline.shard.projection.Projections;
 import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
 import io.cutline.shard.scan.ElementScanner;
+import io.cutline.shard.scan.IndexedJoins;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -165,6 +167,11 @@ public final class LuceneShardStore implements ShardStore {
         shards.forEach(LuceneShard::close);
         projections.close();
         background.close();
+    }
+
+    @Override
+    public JoinIndices joinIndices() {
+        return new IndexedJoins(projections, workshop.cache(), this::checkTerms);
     }
 
     @Override

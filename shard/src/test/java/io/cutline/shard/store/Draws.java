@@ -147,7 +147,7 @@ final class Draws {
         return source.toString().getBytes(StandardCharsets.UTF_8);
     }
 
-    private Object value(Column column) {
+    Object value(Column column) {
         return switch (column.name()) {
             case "_id" -> id();
             case "_seq_no" -> random.nextLong(written + 1);

@@ -15,11 +15,13 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Dictionaries;
-import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.projection.Need;
+import io.cutline.shard.projection.ProjectedRows;
 import io.cutline.shard.projection.Projections;
+import io.cutline.shard.slab.Sought;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -110,69 +112,37 @@ class LargeProjectionTest {
         }
     }
 
+    /** The writes since its runs may take half a megabyte. The shard's own history of them is over long before the build is. */
     @ParameterizedTest
-    @CsvSource({"10, true", "5000, false"})
-    void aBuildIsGivenUpIfTooManyWritesWaitForIt(int writes, boolean built) throws IOException {
-        MemoryPool pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 20));
-        ColumnCache cache = new ColumnCache(pool);
-        try (OneShard one = loaded(ROWS, 1 << 26, 1 << 26);
-                ShardReader reader = Scans.open(one.shard, ROWS - 1)) {
-            InvocationHandler writtenOnceOpened = (_, method, arguments) -> {
-                if (method.getName().equals("openReader")) {
-                    one.put(0, writes);
-                    cache.advance();
-                }
-                return method.invoke(one.shard, arguments);
-            };
-            var busy = (LiveShard) Proxy.newProxyInstance(
-                    LiveShard.class.getClassLoader(), new Class<?>[] {LiveShard.class}, writtenOnceOpened);
-            SharedField key = cache.field(OneShard.INDEX, OneShard.COLUMNS.get(2));
-            ChildPool memory = pool.child(MemoryUse.PROJECTIONS);
-            try (Projections projections = projectionsOf(busy, cache, memory)) {
-                for (int asked = 0; asked < 3; asked++) {
-                    projections.sharing(List.of(reader), new Need(key, Set.of(key), ROWS, ROWS));
-                }
-                projections.maintain();
-                assertThat(memory.usedBytes() > 0).isEqualTo(built);
-            }
-        }
-    }
-
-    /** The node keeps 100 KB of writes for those who follow them, and each step of this build sees 70 KB at a time. */
-    @ParameterizedTest
-    @CsvSource({"1, true", "4, false"})
-    void aLongBuildKeepsUpWithTheWritesOrIsGivenUpAtOnce(int entriesPerStep, boolean built) throws IOException {
-        MemoryPool pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 26, MemoryUse.MEMTABLES, 100_000L));
+    @CsvSource({"10, true", "20000, false"})
+    void theWritesDuringALongBuildAreFollowedUnlessTheyAreTooMany(int writes, boolean built) throws IOException {
+        MemoryPool pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 21));
         ColumnCache cache = new ColumnCache(pool);
         SharedField key = cache.field(OneShard.INDEX, OneShard.COLUMNS.get(2));
         Need need = new Need(key, Set.of(key), ROWS, ROWS);
         ChildPool memory = pool.child(MemoryUse.PROJECTIONS);
-        try (OneShard one = new OneShard(folder, new Limits(pool, 1 << 27, Duration.ofSeconds(60), ROWS))) {
-            one.put(0, ROWS);
-            int[] steps = {0};
-            InvocationHandler writtenAtEachStep = (_, method, arguments) -> {
-                if (method.getName().equals("lastChange") && steps[0]++ < 6) {
-                    for (int entry = 0; entry < entriesPerStep; entry++) {
-                        one.put(0, 400);
-                    }
-                    cache.advance();
+        try (OneShard one = loaded(ROWS, 1 << 26, 1 << 26)) {
+            InvocationHandler writtenOnceOpened = (proxy, method, arguments) -> {
+                if (method.getName().equals("openReader") && one.shard.maxSeqNo() < ROWS) {
+                    one.put(0, writes);
+                    one.settle(100);
                 }
-                return method.invoke(one.shard, arguments);
+                return method.getName().equals("equals") ? proxy == arguments[0] : method.invoke(one.shard, arguments);
             };
             var busy = (LiveShard) Proxy.newProxyInstance(
-                    LiveShard.class.getClassLoader(), new Class<?>[] {LiveShard.class}, writtenAtEachStep);
+                    LiveShard.class.getClassLoader(), new Class<?>[] {LiveShard.class}, writtenOnceOpened);
             try (Projections projections = projectionsOf(busy, cache, memory)) {
-                try (ShardReader reader = Scans.open(one.shard, ROWS - 1)) {
-                    for (int asked = 0; asked < 3; asked++) {
-                        projections.sharing(List.of(reader), need);
-                    }
+                List<ShardReader> newest = List.of(new PartsReader(busy, ROWS + writes - 1, List.of(), () -> {}));
+                for (int asked = 0; asked < 3; asked++) {
+                    projections.sharing(newest, need);
                 }
+                projections.maintain();
                 projections.maintain();
 
                 assertThat(memory.usedBytes() > 0).isEqualTo(built);
-                try (ShardReader reader = Scans.open(one.shard, one.shard.maxSeqNo())) {
-                    projections.read(List.of(reader), need).close();
-                }
+                projections
+                        .read(newest, need, (homes, _) -> Sought.ofIds(homes, new int[1]))
+                        .ifPresent(ProjectedRows::close);
                 assertThat(projections.scansServed()).isEqualTo(built ? 1 : 0);
             }
         }
@@ -210,40 +180,6 @@ class LargeProjectionTest {
             assertThat(projections.sharing(List.of(reader), wide)).isEqualTo(Scanner.Sharing.NONE_YET);
             builds.getFirst().run();
             assertThat(projections.sharing(List.of(reader), wide)).isEqualTo(Scanner.Sharing.GROUP);
-        }
-    }
-
-    @Test
-    void itsRowsArePutInTheOrderOfTheNumbersThatItsKeysComeAs() throws IOException {
-        int keys = 200_000;
-        ColumnCache there = new ColumnCache(MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 27)));
-        Dictionary origin = there.of(OneShard.INDEX, OneShard.COLUMNS.get(1));
-        // It has the keys of every second row, backwards, and many that no row has.
-        LongStream.range(0, keys).forEach(n -> origin.intern("k" + 2 * (keys - 1 - n)));
-        ScanSpec spec = new ScanSpec(
-                OneShard.COLUMNS,
-                Expr.TRUE,
-                List.of(OneShard.keys(LongStream.concat(LongStream.range(0, 1000), LongStream.of(ROWS - 1, ROWS)))),
-                List.of(2, 1));
-        try (OneShard one = loaded(ROWS, 1 << 27, 1 << 26)) {
-            scanFor(one, spec, 10);
-            Dictionary own = one.store.dictionaries().of(OneShard.INDEX, OneShard.COLUMNS.get(1));
-            own.translationFrom(origin.name())
-                    .learn(there.spell(origin.name(), new int[0], 0, keys).orElseThrow());
-            scanFor(one, spec, 30);
-            assertThat(one.background.tasksForIdleCores)
-                    .as("builds after the first")
-                    .hasValue(1);
-
-            long projected = one.store.projectedScans();
-            List<List<Object>> rows = new ArrayList<>();
-            try (ShardReader reader = Scans.open(one.shard, ROWS - 1)) {
-                one.store
-                        .scanner(OneShard.INDEX, spec)
-                        .scanAll(List.of(reader), Optional.empty(), batch -> rows.addAll(Scans.boxed(batch)));
-            }
-            assertThat(one.store.projectedScans()).isEqualTo(projected + 1);
-            assertThat(rows).hasSize(1001).containsExactlyInAnyOrderElementsOf(one.rows(spec, ROWS - 1));
         }
     }
 

@@ -14,6 +14,8 @@ import io.cutline.shard.ShardReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Runs scans into boxed rows, and says the slow way what they should give. */
@@ -28,6 +30,10 @@ final class Scans {
 
     static List<List<Object>> boxed(Batch batch) {
         return IntStream.range(0, batch.rows()).mapToObj(batch::row).toList();
+    }
+
+    static Map<List<Object>, Long> counts(List<List<Object>> rows) {
+        return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
     }
 
     static List<List<Object>> rows(Scanner scanner, ShardReader reader, long afterSeqNo) {

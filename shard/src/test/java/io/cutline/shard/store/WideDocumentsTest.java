@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard holds at once is bounded in bytes, however wide its documents are. */
 class WideDocumentsTest {
@@ -136,11 +136,11 @@ class WideDocumentsTest {
         assertThat(limits.pool().child(MemoryUse.COLUMNS).usedBytes()).isLessThan(1 << 20);
     }
 
-    /** The background never runs, as when merges have its threads. Memtables may take 8 MB, and so may what is yet to be followed. */
+    /** The background never runs, as when merges have its threads. Memtables may take 8 MB. */
     @ParameterizedTest
-    @CsvSource({"6, 1", "12, 0"})
-    void aProjectionThatFallsTooFarBehindLetsGoOfTheDocumentsAndServesNoMore(
-            int megabytes, int projectedScans, @TempDir Path folder) throws IOException {
+    @ValueSource(ints = {6, 12})
+    void aProjectionThatFallsFarBehindKeepsNoDocumentsAndCatchesUpFromSegments(int megabytes, @TempDir Path folder)
+            throws IOException {
         try (OneShard one = new OneShard(folder, new Limits(1 << 26, 4 << 20, 1 << 20, Duration.ofSeconds(60)))) {
             project(one);
             long before = one.store.projectedScans();
@@ -150,7 +150,8 @@ class WideDocumentsTest {
             }
 
             assertThat(inAnyOrder(one, BY_KEY)).hasSize(megabytes);
-            assertThat(one.store.projectedScans() - before).isEqualTo(projectedScans);
+            assertThat(one.store.projectedScans() - before).isOne();
+            assertThat(one.store.cachedBytes()).isLessThan(1 << 20);
         }
     }
 

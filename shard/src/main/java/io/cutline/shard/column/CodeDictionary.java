@@ -1,0 +1,94 @@
+package io.cutline.shard.column;
+
+import java.util.Arrays;
+
+/**
+ * Distinct codes of a column that is not text, numbered in order of arrival. It only grows.
+ *
+ * <p>Readers take no lock. They read the size first, and treat a slot that holds a later number as free, which it then was.
+ */
+public final class CodeDictionary {
+    public static final int NONE = -1;
+
+    private static final int MOST_CODES = 1 << 29;
+    private static final int AT_ONCE = 256;
+
+    private volatile long[] codes = new long[16];
+    private volatile int[] table = new int[32];
+    private volatile int size;
+
+    public int size() {
+        return size;
+    }
+
+    public long code(int number) {
+        return codes[number];
+    }
+
+    private int find(long code) {
+        int known = size;
+        int[] slots = table;
+        for (int slot = Hashing.slot(code, slots.length); ; slot = (slot + 1) & (slots.length - 1)) {
+            int number = slots[slot] - 1;
+            if (number < 0 || number >= known) {
+                return NONE;
+            }
+            if (codes[number] == code) {
+                return number;
+            }
+        }
+    }
+
+    /** Replaces each code by its number, or by {@link #NONE}. Each step is taken for many codes, so that its cache misses overlap. */
+    public void findEach(long[] wanted, int count) {
+        int known = size;
+        int[] slots = table;
+        long[] all = codes;
+        int[] guesses = new int[Math.min(count, AT_ONCE)];
+        long[] guessed = new long[guesses.length];
+        for (int from = 0; from < count; from += AT_ONCE) {
+            int some = Math.min(AT_ONCE, count - from);
+            for (int i = 0; i < some; i++) {
+                guesses[i] = slots[Hashing.slot(wanted[from + i], slots.length)] - 1;
+            }
+            for (int i = 0; i < some; i++) {
+                guessed[i] = all[guesses[i] & (all.length - 1)];
+            }
+            for (int i = 0; i < some; i++) {
+                boolean right = guesses[i] < known && guessed[i] == wanted[from + i];
+                wanted[from + i] = right || guesses[i] == NONE ? guesses[i] : find(wanted[from + i]);
+            }
+        }
+    }
+
+    /** The code's number, which it is given if it is new. {@link #NONE} if there is no room. */
+    public int intern(long code) {
+        int number = find(code);
+        return number == NONE ? add(code) : number;
+    }
+
+    private synchronized int add(long code) {
+        int number = size;
+        int present = find(code);
+        if (present != NONE || number == MOST_CODES) {
+            return present;
+        }
+        if (number == codes.length) {
+            long[] more = Arrays.copyOf(codes, 2 * number);
+            int[] larger = new int[4 * number];
+            for (int earlier = 0; earlier < number; earlier++) {
+                Hashing.insert(larger, more[earlier], earlier);
+            }
+            codes = more;
+            table = larger;
+        }
+        codes[number] = code;
+        Hashing.insert(table, code, number);
+        size = number + 1;
+        return number;
+    }
+
+    public long bytes() {
+        return 8L * codes.length + 4L * table.length;
+    }
+}

@@ -1,0 +1,299 @@
+package io.cutline.shard.projection;
+
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
+import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.PartsReader;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** What scans have asked for by one key, and perhaps one origin. It decides when their projection is worked on. Thread-safe. */
+final class Demand {
+    static final int TICKS_UNTIL_IDLE = 600;
+
+    /** A join without its index costs so much that one is kept over a night without queries, unless its room is wanted. */
+    static final int TICKS_UNTIL_JOIN_IDLE = 24 * 3600;
+
+    /** A projection with no origin is built only once enough scans have asked for it to repay that: a few, and more by its size. */
+    private static final int LEAST_SCANS = 3;
+
+    private static final int ROWS_PER_SCAN = 32_768;
+
+    /** Beyond this many, each scan without a projection costs more with the size too. */
+    private static final int MOST_SCANS = 128;
+
+    /** A scan is worth sending elsewhere if it costs one cache miss for this many of {@link Workshop#manyRows}. */
+    private static final int MANY_ROWS_PER_MISS = 16;
+
+    /** A build that scans wait for takes a thread for so many rows, and up to half the cores. */
+    private static final int ROWS_PER_THREAD = 1 << 20;
+
+    private static final int MOST_THREADS = 8;
+
+    // In {@link ProjectionMode#RANDOM}.
+    private static final int SCANS_PER_DROP = 16;
+    private static final int SCANS_PER_MERGE = 3;
+
+    /** Well under the age of a cut, so that a busy projection stays ahead of the cuts and no scan waits while it follows. */
+    private static final long FOLLOW_EVERY_NANOS = Duration.ofMillis(100).toNanos();
+
+    final UUID index;
+    final SharedField key;
+
+    /** Null unless it is for a join index. */
+    final Learner learner;
+
+    final WantedColumns wanted;
+    final Keeper keeper;
+
+    private final Workshop workshop;
+
+    /** Is held by the one build at a time among its like, so that they need spare memory for only one. */
+    private final Semaphore builder;
+
+    private final ReentrantLock working = new ReentrantLock();
+    private final AtomicLong scansSinceBuild = new AtomicLong();
+    private final AtomicBoolean following = new AtomicBoolean();
+    private volatile long followedAtNanos;
+    private volatile long askedAtTick;
+    private volatile boolean scheduled;
+    private volatile boolean large;
+    private volatile boolean forgotten;
+
+    /** Counts how often the projection has been dropped, which gives up any work on it. */
+    private final AtomicInteger drops = new AtomicInteger();
+
+    private long chargedBytes;
+
+    Demand(Workshop workshop, UUID index, SharedField key, Learner learner, Semaphore builder, BooleanSupplier evict) {
+        this.workshop = workshop;
+        this.index = index;
+        this.key = key;
+        this.learner = learner;
+        this.builder = builder;
+        wanted = new WantedColumns(workshop.cache());
+        keeper = new Keeper(workshop, index, key, wanted, learner, evict);
+        followedAtNanos = workshop.nanoTime().getAsLong();
+        askedAtTick = workshop.tick();
+        large = Workshop.rowsOf(workshop.shardsOf(index)) >= workshop.manyRows();
+    }
+
+    void ask(Need need, Collection<Learner> links, int scans) {
+        askedAtTick = workshop.tick();
+        wanted.ask(need.fields(), need.filtered(), links);
+        scansSinceBuild.addAndGet(scans);
+    }
+
+    long idleTicks() {
+        return workshop.tick() - askedAtTick;
+    }
+
+    /** A scan that goes elsewhere, or that reads in order unless there is one, never comes to read. So this asks for it. */
+    Scanner.Sharing sharing(List<ShardReader> readers, Need need) {
+        if (workshop.mode().isForced()) {
+            ask(need, List.of(), 0);
+            force(readers);
+        }
+        Optional<Projection> fit = keeper.projection()
+                .filter(kept -> kept.columnsFor(readers, need.fields()).isPresent());
+        if (fit.isPresent()) {
+            return fit.get().hasOnlyGroup(readers.getFirst().group()) ? Scanner.Sharing.GROUP : Scanner.Sharing.NODE;
+        }
+        if (!large
+                || keeper.isResting()
+                || wanted.refusesAny(need.fields())
+                || need.cost() * MANY_ROWS_PER_MISS < workshop.manyRows()
+                || workshop.mode() != ProjectionMode.AUTO) {
+            return Scanner.Sharing.NONE;
+        }
+        ask(need, List.of(), MOST_SCANS / LEAST_SCANS + 1);
+        return Scanner.Sharing.NONE_YET;
+    }
+
+    Optional<ProjectedRows> read(List<ShardReader> readers, Set<SharedField> fields, ProjectedRows.Search search) {
+        if (workshop.mode().isForced()) {
+            force(readers);
+        }
+        followAhead();
+        Optional<ProjectedRows> found = keeper.projection().flatMap(kept -> kept.read(readers, fields, search));
+        if (found.isPresent() && large) {
+            key.servedAt(workshop.tick());
+            fields.forEach(field -> field.servedAt(workshop.tick()));
+        }
+        if (found.isPresent() && isOneIn(SCANS_PER_DROP)) {
+            drop();
+        }
+        return found;
+    }
+
+    private boolean isOneIn(int scans) {
+        return workshop.mode() == ProjectionMode.RANDOM
+                && ThreadLocalRandom.current().nextInt(scans) == 0;
+    }
+
+    private void force(List<ShardReader> readers) {
+        Map<LiveShard, Long> seqNos = new HashMap<>();
+        readers.forEach(reader -> seqNos.put(((PartsReader) reader).source(), reader.seqNo()));
+        // It holds a lock that other scans take, so it must keep its core.
+        CpuScheduler.keepingCore(() -> Effort.unstoppable(() -> alone(() -> {
+            if (!keeper.isResting()) {
+                boolean builds = keeper.lacksRows(workshop.shardsOf(index));
+                work(builds, shard -> seqNos.computeIfAbsent(shard, Projection::laggingSeqNo), 1);
+            }
+            if (isOneIn(SCANS_PER_MERGE)) {
+                keeper.attempt(() -> keeper.mergeAtRandom(readers));
+            }
+        })));
+    }
+
+    /** Runs work that no other may rewrite slabs beside. */
+    void alone(Runnable work) {
+        working.lock();
+        try {
+            work.run();
+        } finally {
+            working.unlock();
+            if (forgotten) {
+                drop();
+            }
+        }
+    }
+
+    private void work(boolean builds, ToLongFunction<LiveShard> start, int threads) {
+        int dropsBefore = drops.get();
+        Crew crew = new Crew(threads, () -> {
+            CpuScheduler.checkpoint();
+            if (forgotten || drops.get() != dropsBefore) {
+                throw new CancellationException();
+            }
+        });
+        keeper.attempt(() -> wanted.links().forEach(Learner::renewLink));
+        if (builds) {
+            keeper.attempt(() -> keeper.build(start, crew));
+            // The scans that asked for a column which must be copied in another way need not ask again.
+            if (keeper.isResting() || !keeper.lacksRows(workshop.shardsOf(index))) {
+                scansSinceBuild.set(0);
+            }
+        }
+        keeper.attempt(() -> keeper.tidy(crew.checkpoint()));
+        keeper.attempt(() -> keeper.aid(crew));
+        charge();
+    }
+
+    private void followAhead() {
+        if (workshop.nanoTime().getAsLong() - followedAtNanos > FOLLOW_EVERY_NANOS
+                && following.compareAndSet(false, true)) {
+            followedAtNanos = workshop.nanoTime().getAsLong();
+            workshop.helper().execute(() -> {
+                try {
+                    keeper.projection().ifPresent(Projection::follow);
+                } finally {
+                    following.set(false);
+                }
+            });
+        }
+    }
+
+    /** Follows, and starts any work that is due. About once a second. Says whether it is still worth keeping. */
+    boolean maintain() {
+        List<LiveShard> shards = workshop.shardsOf(index);
+        if (forgotten
+                || shards.isEmpty()
+                || idleTicks() > (learner == null ? TICKS_UNTIL_IDLE : TICKS_UNTIL_JOIN_IDLE)) {
+            forget();
+            return false;
+        }
+        long rows = Workshop.rowsOf(shards);
+        large = rows >= workshop.manyRows();
+        wanted.forgetIdle(learner == null ? TICKS_UNTIL_IDLE : TICKS_UNTIL_JOIN_IDLE);
+        keeper.projection().ifPresent(Projection::advance);
+        if (keeper.projection().filter(Projection::isOverfull).isPresent()) {
+            drop();
+        }
+        charge();
+        schedule();
+        if (scheduled || keeper.projection().isPresent()) {
+            Stream.concat(Stream.of(key), wanted.fields().stream())
+                    .forEach(field -> field.projectedAt(workshop.tick(), rows));
+        }
+        return true;
+    }
+
+    /** Starts any work that is due, unless some is under way. */
+    synchronized void schedule() {
+        if (scheduled || forgotten || keeper.isResting() || working.isLocked()) {
+            return;
+        }
+        List<LiveShard> shards = workshop.shardsOf(index);
+        long rows = Workshop.rowsOf(shards);
+        boolean builds = isWorthBuilding(rows) && keeper.lacksRows(shards) && builder.tryAcquire();
+        if (!builds && !keeper.isUntidy()) {
+            return;
+        }
+        boolean canWait = large
+                && !workshop.mode().isForced()
+                && (!builds || keeper.serves())
+                && keeper.projection().filter(Projection::isCrowded).isEmpty();
+        int threads = builds && !canWait ? threadsFor(rows) : 1;
+        scheduled = true;
+        (canWait ? workshop.builders().slow() : workshop.builders().quick()).execute(() -> {
+            try {
+                alone(() -> work(builds, Projection::laggingSeqNo, threads));
+            } finally {
+                builder.release(builds ? 1 : 0);
+                scheduled = false;
+            }
+        });
+    }
+
+    static int threadsFor(long rows) {
+        return Math.clamp(
+                rows / ROWS_PER_THREAD, 1, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS));
+    }
+
+    private boolean isWorthBuilding(long rows) {
+        return learner == null
+                ? scansSinceBuild.get() >= LEAST_SCANS + Math.min(MOST_SCANS, rows / ROWS_PER_SCAN)
+                : (scansSinceBuild.get() > 0 || keeper.projection().isPresent())
+                        && !learner.isStarting()
+                        && !learner.isFull();
+    }
+
+    /** Frees the projection as soon as no scan is reading it. */
+    void drop() {
+        drops.incrementAndGet();
+        keeper.replace(null);
+        charge();
+    }
+
+    void forget() {
+        forgotten = true;
+        drop();
+    }
+
+    private synchronized void charge() {
+        long bytes = keeper.projection().map(Projection::heapBytes).orElse(0L);
+        workshop.cache().chargeProjections(bytes - chargedBytes);
+        chargedBytes = bytes;
+    }
+}

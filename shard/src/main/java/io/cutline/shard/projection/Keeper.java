@@ -1,0 +1,320 @@
+package io.cutline.shard.projection;
+
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.slab.Aids;
+import io.cutline.shard.slab.Homes;
+import io.cutline.shard.slab.KeyIds;
+import io.cutline.shard.slab.LearntNumbers;
+import io.cutline.shard.slab.NoRoomException;
+import io.cutline.shard.slab.Rewrite;
+import io.cutline.shard.slab.Slabs;
+import io.cutline.shard.slab.Stored;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds one projection, and keeps its slabs fit: with the node's shards and the wanted columns, in the origin's current epochs, and
+ * with few writes beside their runs. Any thread may ask what is due. The work is for one at a time.
+ */
+final class Keeper {
+    private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+
+    /** A guess at what a row takes, apart from its values. */
+    private static final int BYTES_PER_ROW = 7;
+
+    private static final int BYTES_PER_CODE = 3;
+    private static final int BYTES_PER_TEXT = 14;
+
+    private static final int TICKS_AFTER_FAILURE = 30;
+    private static final int QUIET_BUILD_TICKS = 5;
+
+    private final Workshop workshop;
+    private final UUID index;
+    private final SharedField key;
+    private final WantedColumns wanted;
+
+    /** Null unless it is a join index. */
+    private final Learner learner;
+
+    /** Frees other projections that matter less, and says whether there were any. */
+    private final BooleanSupplier evict;
+
+    private volatile Projection projection;
+    private volatile long nextTryTick;
+
+    Keeper(
+            Workshop workshop,
+            UUID index,
+            SharedField key,
+            WantedColumns wanted,
+            Learner learner,
+            BooleanSupplier evict) {
+        this.workshop = workshop;
+        this.index = index;
+        this.key = key;
+        this.wanted = wanted;
+        this.learner = learner;
+        this.evict = evict;
+    }
+
+    Optional<Projection> projection() {
+        return Optional.ofNullable(projection).filter(kept -> !kept.slabs().isClosed());
+    }
+
+    /** @param other may be null */
+    synchronized void replace(Projection other) {
+        Projection old = projection;
+        projection = other;
+        if (old != null) {
+            old.close();
+        }
+    }
+
+    /** Whether it is waiting after a failure. */
+    boolean isResting() {
+        return workshop.tick() < nextTryTick;
+    }
+
+    void rest(long ticks) {
+        nextTryTick = Math.max(nextTryTick, workshop.tick() + ticks);
+    }
+
+    /** Empty unless it can be given what it lacks. */
+    private Optional<Projection> sound(long rows) {
+        return projection()
+                .filter(kept -> Objects.equals(kept.ids().dictionary(), key.dictionary()) && !kept.isOutgrownBy(rows));
+    }
+
+    private static List<LiveShard> lacking(Projection kept, List<LiveShard> shards, List<Stored> columns) {
+        return shards.stream()
+                .filter(shard -> !(kept.memberOf(shard) instanceof Member member
+                        && member.columns().containsAll(columns)))
+                .toList();
+    }
+
+    /** Whether rows must be copied from these shards, which are all the node's. */
+    boolean lacksRows(List<LiveShard> shards) {
+        return sound(Workshop.rowsOf(shards))
+                .filter(kept -> lacking(kept, shards, wanted.columns()).isEmpty())
+                .isEmpty();
+    }
+
+    /** Whether it has most rows with the wanted columns, so that scans can wait for the rest. */
+    boolean serves() {
+        List<SharedField> fields = wanted.columns().stream().map(Stored::field).toList();
+        List<LiveShard> shards = workshop.shardsOf(index);
+        return projection()
+                .filter(kept -> shards.stream()
+                        .map(kept::memberOf)
+                        .allMatch(member -> member == null
+                                ? learner == null
+                                : member.columns().stream()
+                                        .map(Stored::field)
+                                        .toList()
+                                        .containsAll(fields)))
+                .isPresent();
+    }
+
+    /** Runs one of the steps below. The longer it takes to fail, the longer the next waits. */
+    void attempt(Runnable step) {
+        long startTick = workshop.tick();
+        Projection before = projection;
+        try {
+            step.run();
+            return;
+        } catch (CancellationException _) {
+            return;
+        } catch (NoRoomException _) {
+            LOG.debug("There is no room for a projection by {}", key.column());
+            if (wasDropped(before) || evict.getAsBoolean()) {
+                return;
+            }
+        } catch (RuntimeException e) {
+            if (wasDropped(before)) {
+                return;
+            }
+            LOG.warn("Could not build a projection by {}", key.column(), e);
+        }
+        rest(TICKS_AFTER_FAILURE * (1 + (workshop.tick() - startTick) / 4));
+    }
+
+    private boolean wasDropped(Projection before) {
+        return before != null && !before.equals(projection);
+    }
+
+    /** Copies the rows that it lacks. */
+    void build(ToLongFunction<LiveShard> start, Crew crew) {
+        long startTick = workshop.tick();
+        List<LiveShard> shards = workshop.shardsOf(index);
+        List<Stored> columns = wanted.columns();
+        long rows = Workshop.rowsOf(shards);
+        Optional<Projection> kept = sound(rows);
+        if (kept.isPresent()) {
+            extend(kept.get(), lacking(kept.get(), shards, columns), start, columns, crew);
+        } else {
+            requireRoom(rows * (BYTES_PER_ROW + bytesOf(columns)));
+            Projection fresh = create(rows);
+            try {
+                admit(fresh, shards, start, columns, crew);
+            } catch (RuntimeException | Error e) {
+                fresh.close();
+                throw e;
+            }
+            replace(fresh);
+        }
+        if (workshop.tick() - startTick > QUIET_BUILD_TICKS) {
+            LOG.info(
+                    "Built a projection of {} rows by {} in {} s: {} MB",
+                    rows,
+                    key.column().name(),
+                    workshop.tick() - startTick,
+                    offHeapBytes() >> 20);
+        }
+    }
+
+    private Projection create(long rows) {
+        KeyIds ids = learner == null ? new KeyIds(key) : learner.ids();
+        int originShards = learner == null ? 0 : learner.origin().shards();
+        Homes homes = new Homes(originShards, Projection.unnumberedSlabs(rows, originShards));
+        epochs().forEach(homes::place);
+        return new Projection(key, ids, new Slabs(homes, workshop.pool(), workshop.cache()), workshop.cache());
+    }
+
+    /** Shards that join again have their rows twice for a while, so they take turns where room is short. */
+    private void extend(
+            Projection kept, List<LiveShard> shards, ToLongFunction<LiveShard> start, List<Stored> columns, Crew crew) {
+        List<Stored> added = columns.stream()
+                .filter(column -> !kept.members().stream()
+                        .allMatch(member -> member.columns().contains(column)))
+                .toList();
+        long rowBytes = BYTES_PER_ROW + bytesOf(columns);
+        try {
+            requireRoom(Workshop.rowsOf(shards) * bytesOf(added));
+            for (int from = 0, to = 0; from < shards.size(); from = to) {
+                long room = (workshop.pool().allowanceBytes() - workshop.pool().usedBytes()) / 2;
+                do {
+                    room -= rowBytes * shards.get(to++).count();
+                } while (to < shards.size() && room > rowBytes * shards.get(to).count());
+                admit(kept, shards.subList(from, to), start, columns, crew);
+                tidy(crew.checkpoint());
+            }
+        } catch (NoRoomException e) {
+            if (added.isEmpty() || kept.slabs().isClosed()) {
+                throw e;
+            }
+            if (!wanted.forgetIdle(Demand.TICKS_UNTIL_IDLE) && !evict.getAsBoolean()) {
+                // The widest goes first, and the rest are tried again.
+                wanted.refuse(Collections.max(added, Comparator.comparing(Stored::isText)));
+            }
+        }
+    }
+
+    private void admit(
+            Projection into, List<LiveShard> shards, ToLongFunction<LiveShard> start, List<Stored> columns, Crew crew) {
+        into.admit(shards, start, columns, wanted.aids(), crew);
+        shards.stream()
+                .map(into::memberOf)
+                .filter(Objects::nonNull)
+                .forEach(member -> columns.stream()
+                        .filter(column -> !member.columns().contains(column))
+                        .forEach(wanted::noteLost));
+    }
+
+    private static long bytesOf(List<Stored> columns) {
+        return columns.stream()
+                .mapToLong(column -> column.isText() ? BYTES_PER_TEXT : BYTES_PER_CODE)
+                .sum();
+    }
+
+    private void requireRoom(long bytes) {
+        if (!workshop.pool().makeRoom(bytes)) {
+            throw new NoRoomException();
+        }
+    }
+
+    private List<LearntNumbers> epochs() {
+        return learner == null ? List.of() : learner.current();
+    }
+
+    /** Has members give up the fields that are not wanted, and settles what can be. */
+    private Rewrite plan(Projection kept, Runnable checkpoint) {
+        List<SharedField> fields = wanted.columns().stream().map(Stored::field).toList();
+        kept.members().forEach(member -> member.keepColumns(column -> fields.contains(column.field())));
+        return kept.settle(List.of(), wanted.aids(), checkpoint);
+    }
+
+    boolean isUntidy() {
+        return projection()
+                .filter(kept -> {
+                    Slabs slabs = kept.slabs();
+                    Rewrite rewrite = plan(kept, () -> {});
+                    return !slabs.homes().notFollowed(epochs()).isEmpty()
+                            || wanted.links().stream().anyMatch(Learner::isLinkDue)
+                            || slabs.hasKeysToMove()
+                            || !slabs.have(rewrite.aids())
+                            || IntStream.range(0, slabs.count()).anyMatch(slab -> slabs.isDue(slab, rewrite));
+                })
+                .isPresent();
+    }
+
+    /** Writes afresh the slabs that are due, one at a time. */
+    void tidy(Runnable checkpoint) {
+        projection().ifPresent(kept -> {
+            Slabs slabs = kept.slabs();
+            Rewrite rewrite = plan(kept, checkpoint);
+            epochs().forEach(slabs.homes()::place);
+            slabs.homes().notFollowed(epochs()).forEach(next -> slabs.renumber(next, rewrite));
+            slabs.moveKeys(checkpoint);
+            for (int slab = 0; slab < slabs.count(); slab++) {
+                if (slabs.isDue(slab, rewrite)) {
+                    slabs.merge(slab, rewrite);
+                }
+            }
+        });
+    }
+
+    /** Derives what the runs lack of the wanted aids. */
+    void aid(Crew crew) {
+        projection().map(Projection::slabs).ifPresent(slabs -> {
+            Aids aids = wanted.aids();
+
+            crew.forEach(slabs.count(), slab -> {
+                if (!slabs.tryAdd(aids, slab, crew.checkpoint())) {
+                    // Rewriting a slab takes room too, and matters more.
+                    IntStream.range(0, slabs.count()).forEach(any -> slabs.tryAdd(Aids.NONE, any, () -> {}));
+                    throw new NoRoomException();
+                }
+            });
+        });
+    }
+
+    /** For tests: has some slab take in all the writes up to these readers. */
+    void mergeAtRandom(List<ShardReader> readers) {
+        projection().ifPresent(kept -> {
+            for (ShardReader reader : readers) {
+                if (kept.memberOf(((PartsReader) reader).source()) instanceof Member member) {
+                    member.raiseFloor(reader.seqNo());
+                }
+            }
+            kept.slabs().merge(ThreadLocalRandom.current().nextInt(kept.slabs().count()), plan(kept, () -> {}));
+        });
+    }
+
+    long offHeapBytes() {
+        return projection().map(kept -> kept.slabs().offHeapBytes()).orElse(0L);
+    }
+}

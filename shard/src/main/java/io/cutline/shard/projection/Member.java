@@ -1,0 +1,148 @@
+package io.cutline.shard.projection;
+
+import io.cutline.shard.Shard;
+import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.Part;
+import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.slab.KeyIds;
+import io.cutline.shard.slab.LooseRows;
+import io.cutline.shard.slab.RowName;
+import io.cutline.shard.slab.Slabs;
+import io.cutline.shard.slab.Stored;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/**
+ * One copy of a shard's rows in a projection. To get more columns a shard joins again, as another member, and the first then leaves.
+ * Thread-safe.
+ */
+final class Member {
+    /** Long enough for the slowest step of a build. */
+    private static final Duration LEASE = Duration.ofMinutes(5);
+
+    private static final int ROWS_AT_ONCE = 4096;
+
+    final int number;
+    final LiveShard shard;
+    private final String holder = "projection " + UUID.randomUUID();
+
+    /** Those that all its rows have. It can only lose some. */
+    private volatile List<Stored> columns;
+
+    /** Its rows are exact at the numbers from the one to the other. */
+    private volatile long floor;
+
+    private volatile long followed;
+    private volatile boolean gone;
+
+    Member(int number, LiveShard shard, List<Stored> columns, long seqNo) {
+        this.number = number;
+        this.shard = shard;
+        this.columns = columns;
+        floor = seqNo;
+        followed = seqNo;
+        holdWrites();
+    }
+
+    List<Stored> columns() {
+        return columns;
+    }
+
+    long floor() {
+        return floor;
+    }
+
+    long followed() {
+        return followed;
+    }
+
+    boolean isGone() {
+        return gone;
+    }
+
+    /** Has the shard keep the writes that are yet to be followed. */
+    void holdWrites() {
+        shard.lease(holder, followed, gone ? Duration.ZERO : LEASE);
+    }
+
+    synchronized void keepColumns(Predicate<Stored> wanted) {
+        if (!columns.stream().allMatch(wanted)) {
+            columns = columns.stream().filter(wanted).toList();
+        }
+    }
+
+    /** Turns away readers below this number, or as near to it as it has followed, and gives that. */
+    synchronized long raiseFloor(long seqNo) {
+        long raised = Math.clamp(seqNo, floor, followed);
+        floor = raised;
+        return raised;
+    }
+
+    /** It adds and ends no rows after this. */
+    synchronized void leave() {
+        gone = true;
+        holdWrites();
+    }
+
+    /** Takes in every write so far. If that fails it leaves, since half a write cannot be undone. */
+    synchronized void follow(PartRows source, Slabs slabs, Runnable afterMany) throws IOException {
+        long now = shard.maxSeqNo();
+        if (gone || now == followed) {
+            return;
+        }
+        try {
+            if (shard.openReader(now) instanceof Shard.Opened.Ready(PartsReader reader)) {
+                try (reader) {
+                    // The floor is read after the reader was opened, so it covers every merge that the reader sees.
+                    if (followed >= shard.floorSeqNo()) {
+                        addNew(reader, source, slabs, afterMany);
+                        endOld(reader, followed, source, slabs);
+                        followed = now;
+                    }
+                }
+            }
+        } finally {
+            if (followed != now) {
+                leave();
+            }
+        }
+    }
+
+    private void addNew(PartsReader reader, PartRows source, Slabs slabs, Runnable afterMany) throws IOException {
+        LooseRows rows = new LooseRows(columns);
+        for (Part part : reader.parts()) {
+            int from = part.rowsThrough(followed);
+            int to = from == part.rows() ? from : part.rowsThrough(reader.seqNo());
+            if (from < to) {
+                source.copy(this, part, from, to, _ -> true, rows, () -> {
+                    if (rows.size() >= ROWS_AT_ONCE) {
+                        slabs.add(rows);
+                        rows.clear();
+                        afterMany.run();
+                    }
+                });
+            }
+        }
+        if (rows.size() > 0) {
+            slabs.add(rows);
+        }
+    }
+
+    private void endOld(PartsReader reader, long after, PartRows source, Slabs slabs) throws IOException {
+        for (Part part : reader.parts()) {
+            int[] rows = part.endings().between(after, reader.seqNo());
+            int[] ids = rows.length == 0 ? rows : source.keysOf(part, rows);
+            for (int i = 0; i < rows.length; i++) {
+                if (ids[i] != KeyIds.NONE) {
+                    slabs.end(
+                            ids[i],
+                            RowName.of(number, part.seqNo(rows[i])),
+                            part.endVersions().endOf(rows[i]));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.cutline.shard.projection;
+
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.slab.Aids;
+import io.cutline.shard.slab.Stored;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The columns that scans have asked of one projection, and how each is best held. Thread-safe. */
+final class WantedColumns {
+    private static final int TICKS_REFUSED = 600;
+
+    private final ColumnCache cache;
+
+    // The tick at which each was last asked for.
+    private final Map<SharedField, Long> read = new ConcurrentHashMap<>();
+    private final Map<SharedField, Long> filtered = new ConcurrentHashMap<>();
+    private final Map<Learner, Long> linked = new ConcurrentHashMap<>();
+
+    /** Those that were too wide, each with the tick at which that was found. */
+    private final Map<SharedField, Long> refused = new ConcurrentHashMap<>();
+
+    /** Those whose dictionaries had no room. */
+    private final Set<Stored> uncoded = ConcurrentHashMap.newKeySet();
+
+    WantedColumns(ColumnCache cache) {
+        this.cache = cache;
+    }
+
+    /** @param links the learners of the further joins */
+    void ask(Collection<SharedField> fields, Collection<SharedField> compared, Collection<Learner> links) {
+        Long now = cache.tick();
+        note(read, fields, now);
+        note(filtered, compared, now);
+        note(linked, links, now);
+    }
+
+    private static <T> void note(Map<T, Long> ticks, Collection<T> asked, Long now) {
+        for (T each : asked) {
+            if (!now.equals(ticks.get(each))) {
+                ticks.put(each, now);
+            }
+        }
+    }
+
+    /** Forgets what has not been asked for in so many ticks, and says whether a column was among that. */
+    boolean forgetIdle(long ticks) {
+        Predicate<Long> idle = tick -> cache.tick() - tick > ticks;
+        refused.values().removeIf(tick -> cache.tick() - tick > TICKS_REFUSED);
+        uncoded.removeIf(column -> !column.equals(Stored.of(column.field())) || !read.containsKey(column.field()));
+        filtered.values().removeIf(idle);
+        linked.values().removeIf(idle);
+        return read.values().removeIf(idle);
+    }
+
+    void keepLinks(Collection<Learner> learners) {
+        linked.keySet().retainAll(learners);
+    }
+
+    Set<SharedField> fields() {
+        return read.keySet();
+    }
+
+    Set<Learner> links() {
+        return linked.keySet();
+    }
+
+    boolean refusesAny(Collection<SharedField> fields) {
+        return fields.stream().anyMatch(refused::containsKey);
+    }
+
+    List<Stored> columns() {
+        return read.keySet().stream()
+                .filter(field -> !refused.containsKey(field))
+                .sorted(Comparator.comparing(field -> field.column().name()))
+                .map(field -> uncoded.contains(Stored.of(field)) ? new Stored(field, null) : Stored.of(field))
+                .toList();
+    }
+
+    Aids aids() {
+        return new Aids(
+                filtered.keySet().stream().map(Stored::of).collect(Collectors.toSet()),
+                linked.keySet().stream()
+                        .flatMap(learner -> learner.filledLink().stream())
+                        .collect(Collectors.toSet()));
+    }
+
+    /** It could not be copied in that way. */
+    void noteLost(Stored column) {
+        if (column.dictionary() != null) {
+            uncoded.add(column);
+        } else {
+            refuse(column);
+        }
+    }
+
+    void refuse(Stored column) {
+        refused.put(column.field(), cache.tick());
+    }
+}

@@ -1,0 +1,46 @@
+package io.cutline.shard.projection;
+
+import io.cutline.core.memory.ChildPool;
+import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.part.LiveShard;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * What all a node's projections share.
+ *
+ * @param manyRows from this many on, a build takes seconds
+ * @param pool for native memory
+ * @param shards a live view of the node's
+ * @param helper runs short tasks, which need not wait for a build
+ */
+record Workshop(
+        ProjectionMode mode,
+        int manyRows,
+        ColumnCache cache,
+        ChildPool pool,
+        Collection<? extends LiveShard> shards,
+        Executor helper,
+        Projections.Builders builders,
+        LongSupplier nanoTime) {
+    List<LiveShard> shardsOf(UUID index) {
+        return shards.stream()
+                .filter(shard -> !shard.isClosed() && shard.settings().index().equals(index))
+                .sorted(Comparator.comparingInt(shard -> shard.settings().shard()))
+                .map(LiveShard.class::cast)
+                .toList();
+    }
+
+    long tick() {
+        return cache.tick();
+    }
+
+    static long rowsOf(List<LiveShard> some) {
+        return some.stream().mapToLong(LiveShard::count).sum();
+    }
+}

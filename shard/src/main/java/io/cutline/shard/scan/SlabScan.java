@@ -1,0 +1,177 @@
+package io.cutline.shard.scan;
+
+import io.cutline.core.cpu.Effort;
+import io.cutline.core.expr.SortKey;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.column.CodeSet;
+import io.cutline.shard.projection.ProjectedRows;
+import io.cutline.shard.slab.MaskTest;
+import io.cutline.shard.slab.Probe;
+import io.cutline.shard.slab.Rows;
+import io.cutline.shard.slab.SlabView;
+import io.cutline.shard.slab.Stored;
+import io.cutline.shard.slab.Wanted;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** One thread's scan of some slabs. It touches only the rows of the keys that are sought. */
+final class SlabScan {
+    /** What is wanted of one slab, or a share of that. */
+    record Work(SlabView slab, Wanted wanted) {
+        static List<Work> of(ProjectedRows projected) {
+            List<Work> all = new ArrayList<>();
+            SlabView[] views = projected.slabs().views();
+            for (int slab = 0; slab < views.length; slab++) {
+                if (views[slab] != null) {
+                    all.add(new Work(views[slab], projected.slabs().sought().of(slab)));
+                }
+            }
+            return all;
+        }
+    }
+
+    /** Takes rows that passed, with their members' handles, and says whether to go on. It may change the arrays. */
+    interface Matches {
+        boolean accept(SlabRows source, int[] rows, int[] handles, int count);
+    }
+
+    private final SlabQuery query;
+    private final ProjectedRows projected;
+    private final CodeSet passingNames;
+    private final Scanner.Rows sink;
+    private final SlabOutput output;
+    private final Residue residue;
+    private final int[] untested = new int[Scan.RUN_ROWS];
+    private final long[] scratch = new long[Scan.RUN_ROWS];
+    private final List<MaskTest> maskTests = new ArrayList<>();
+    private final List<RowTest> rowTests = new ArrayList<>();
+    private final Probe probe;
+    private final boolean joinsFurther;
+
+    /** @param passingNames null, or the rows that pass the conditions that the projection cannot test */
+    SlabScan(
+            SlabQuery query,
+            ProjectedRows projected,
+            CodeSet passingNames,
+            List<SlabOutput.Further> further,
+            Scanner.Rows sink) {
+        this.query = query;
+        this.projected = projected;
+        this.passingNames = passingNames;
+        this.sink = sink;
+        output = new SlabOutput(query, projected.ids(), further, sink);
+        residue = query.residue().isEmpty() ? null : new Residue(query.residue(), query.fields(), sink.memory());
+        probe = new Probe(projected.sight(), Scan.RUN_ROWS);
+        joinsFurther = !further.isEmpty();
+    }
+
+    long visited() {
+        return probe.visited();
+    }
+
+    /** Says whether the sink wants more. */
+    boolean run(List<Work> work, Optional<SortKey> sort) {
+        if (sort.isEmpty() || query.oneRowEach()) {
+            return all(work, output::add) && output.flush();
+        }
+        BestRuns best = new BestRuns(query.fields().apply(sort.get().column()), Ranking.of(sort.get()), output, sink);
+        return all(work, best::add) && best.send();
+    }
+
+    private boolean all(List<Work> work, Matches out) {
+        for (Work each : work) {
+            Wanted wanted = query.oneRowEach() ? each.wanted().fresh() : each.wanted();
+            Supplier<int[]> repeats = query.amount() == SlabQuery.Amount.MEMBERS ? wanted.leaveOutRepeats() : null;
+            SlabView slab = each.slab();
+            SlabRows tail = new SlabRows(slab, slab.tailRows(), wanted, projected.columns());
+            if (bind(tail, false) && !probe.tail(slab, wanted, passing(tail, out))) {
+                return false;
+            }
+            SlabRows run = new SlabRows(slab, slab.runRows(), wanted, projected.columns());
+            if (bind(run, true) && !probe.run(slab, wanted, maskTests, detail(), passing(run, out))) {
+                return false;
+            }
+            if (repeats != null && !output.addMembers(run, repeats.get())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Probe.Detail detail() {
+        if (query.oneRowEach()) {
+            return rowTests.isEmpty() && !joinsFurther ? Probe.Detail.ANY_ROW : Probe.Detail.UNTIL_KEPT;
+        }
+        return query.givesPlaces() || query.tags().contains(SlabQuery.KEY) ? Probe.Detail.MEMBERS : Probe.Detail.CODES;
+    }
+
+    /** Makes the tests. False if no row can pass. */
+    private boolean bind(SlabRows source, boolean isRun) {
+        maskTests.clear();
+        rowTests.clear();
+        if (source.rows.size() == 0) {
+            return false;
+        }
+        for (CodeCondition condition : query.conditions()) {
+            Stored column = projected.columns().get(condition.field());
+            MaskTest byMasks = isRun && !column.isText() ? maskTest(condition, source.slab, column) : null;
+            if (byMasks != null) {
+                maskTests.add(byMasks);
+            } else if (!column.isText()) {
+                rowTests.add(condition.on(source.rows.codes(column), scratch));
+            }
+        }
+        if (passingNames != null) {
+            rowTests.add((rows, count) -> keepNamed(source.rows, rows, count));
+        }
+        if (residue != null) {
+            rowTests.add((rows, count) -> residue.keep(source, rows, count));
+        }
+        return !rowTests.contains(null);
+    }
+
+    /** Null if the condition must be tested row by row. */
+    private static MaskTest maskTest(CodeCondition condition, SlabView slab, Stored column) {
+        if (condition instanceof InRanges(var _, long[] lows, long[] highs) && lows.length == 1) {
+            return slab.between(column, lows[0], highs[0], false);
+        }
+        if (condition instanceof InList list && list.values().size() == 1) {
+            long[] codes = list.values().in(column.dictionary()).codes();
+            return codes.length == 1 ? slab.between(column, codes[0], codes[0], list.negated()) : null;
+        }
+        return null;
+    }
+
+    private int keepNamed(Rows source, int[] rows, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            rows[kept] = rows[i];
+            kept += passingNames.contains(source.name(rows[i])) ? 1 : 0;
+        }
+        return kept;
+    }
+
+    private Probe.Matches passing(SlabRows source, Matches out) {
+        return (rows, handles, count) -> {
+            int kept = rowTests.isEmpty() ? count : keep(rows, handles, count);
+            return kept == 0 || out.accept(source, rows, handles, kept);
+        };
+    }
+
+    private int keep(int[] rows, int[] handles, int count) {
+        System.arraycopy(rows, 0, untested, 0, count);
+        int kept = count;
+        for (int i = 0; i < rowTests.size() && kept > 0; i++) {
+            Effort.spend(kept);
+            kept = rowTests.get(i).keep(rows, kept);
+        }
+        // Tests keep rows in order, and a row that comes for two members passes for both.
+        for (int i = 0, next = 0; next < kept; i++) {
+            handles[next] = handles[i];
+            next += (int) (((long) (untested[i] ^ rows[next]) - 1) >>> 63);
+        }
+        return kept;
+    }
+}

@@ -1,0 +1,322 @@
+package io.cutline.shard.slab;
+
+import io.cutline.shard.numbering.Extent;
+import io.cutline.shard.numbering.NumberSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.lucene.internal.hppc.LongIntHashMap;
+import org.apache.lucene.util.ArrayUtil;
+
+/**
+ * Each key's home: a slab and a slot of it, in one int. The slabs of the origin's shards come first.
+ *
+ * <p>Thread-safe, and scans read it without a lock. A key that gets a home had no rows, so a scan may see that or not. A home moves
+ * only while {@link Slabs} has scans try again.
+ */
+public final class Homes {
+    public static final int NONE = -1;
+
+    private final int shards;
+    private final int slotBits;
+    private final AtomicReferenceArray<Slots> slots;
+
+    /** By id, plus one. */
+    private volatile int[] homes = {};
+
+    /** The ids that have, or have had, an alias. */
+    private final BitSet aliased = new BitSet();
+
+    /** The slabs in which a key with an unnumbered home may have an alias. */
+    private final BitSet claimed = new BitSet();
+
+    /** @param unnumberedSlabs at least one */
+    public Homes(int shards, int unnumberedSlabs) {
+        this.shards = shards;
+        slots = new AtomicReferenceArray<>(shards + unnumberedSlabs);
+        slotBits = Integer.numberOfLeadingZeros(slots.length()) - 1;
+        for (int slab = 0; slab < slots.length(); slab++) {
+            slots.set(slab, new Slots(null, new int[0]));
+        }
+    }
+
+    public int shards() {
+        return shards;
+    }
+
+    public int slabs() {
+        return slots.length();
+    }
+
+    int slabOf(int home) {
+        return home >>> slotBits;
+    }
+
+    int slotOf(int home) {
+        return home & ((1 << slotBits) - 1);
+    }
+
+    int home(int slab, int slot) {
+        return slab << slotBits | slot;
+    }
+
+    Slots slots(int slab) {
+        return slots.get(slab);
+    }
+
+    /** The numbering that a shard's slab follows, or null. */
+    private LearntNumbers numbering(int shard) {
+        return slots.get(shard).numbers;
+    }
+
+    /** Those of some numberings that their shards' slabs are not in the order of. */
+    public List<LearntNumbers> notFollowed(List<LearntNumbers> all) {
+        return all.stream()
+                .filter(numbers -> !numbers.equals(numbering(numbers.name().shard())))
+                .toList();
+    }
+
+    /** {@link #NONE} if the key has none, or is NULL. */
+    int of(int id) {
+        int[] known = homes;
+        return id >= 0 && id < known.length ? known[id] - 1 : NONE;
+    }
+
+    private void set(int id, int home) {
+        int[] known = homes;
+        if (id >= known.length) {
+            known = ArrayUtil.grow(known, id + 1);
+            homes = known;
+        }
+        known[id] = home + 1;
+    }
+
+    private void requireSlots(long count) {
+        if (count > 1L << slotBits) {
+            throw new NoRoomException();
+        }
+    }
+
+    /** The key's home, which it is given if it has none. */
+    int assign(int id) {
+        int home = of(id);
+        return home != NONE ? home : assignNew(id);
+    }
+
+    private synchronized int assignNew(int id) {
+        if (of(id) != NONE) {
+            return of(id);
+        }
+        int alias = firstAlias(id);
+        if (alias != NONE) {
+            promote(id, alias);
+        } else {
+            int slab = shards + id % (slabs() - shards);
+            requireSlots(slots(slab).size() + 1L);
+            set(id, home(slab, slots(slab).addUnnumbered(id)));
+        }
+        return of(id);
+    }
+
+    /** Makes an alias the key's home. */
+    synchronized void promote(int id, int alias) {
+        Slots own = slots(slabOf(alias));
+        set(id, alias);
+        own.promote(slotOf(alias) - own.base());
+    }
+
+    private int firstAlias(int id) {
+        int[] found = {NONE};
+        for (int shard = 0; shard < shards && found[0] == NONE && aliased.get(id); shard++) {
+            int first = home(shard, slots(shard).base());
+            slots(shard).visitAliases(id, number -> {
+                found[0] = first + number;
+                return false;
+            });
+        }
+        return found[0];
+    }
+
+    /** Gives slots to the numbers that have been learnt, if their shard's slab follows that numbering, or follows none yet. */
+    public void place(LearntNumbers numbers) {
+        Slots own = slots(numbers.name().shard());
+        if (own.numbers == null || (own.numbers.equals(numbers) && own.placed() < numbers.count())) {
+            placeNew(numbers);
+        }
+    }
+
+    private synchronized void placeNew(LearntNumbers numbers) {
+        int shard = numbers.name().shard();
+        if (slots(shard).numbers == null) {
+            slots.set(shard, new Slots(numbers, new int[0]));
+        }
+        placeAll(shard);
+    }
+
+    private void placeAll(int shard) {
+        Slots own = slots(shard);
+        int count = own.numbers.count();
+        requireSlots((long) own.base() + count);
+        own.place(count, number -> isAlias(own.numbers.id(number), home(shard, own.base() + number)));
+    }
+
+    /** Makes the slot the key's home, if that has none. */
+    private boolean isAlias(int id, int slot) {
+        int home = of(id);
+        if (id == KeyIds.NONE || home == slot) {
+            return false;
+        }
+        if (home == NONE) {
+            set(id, slot);
+            return false;
+        }
+        aliased.set(id);
+        if (slotOf(home) < slots(slabOf(home)).base()) {
+            claimed.set(slabOf(home));
+        }
+        return true;
+    }
+
+    /**
+     * The slots that a slab is to have in another epoch.
+     *
+     * @param moves by old slot, the new one, or {@link #NONE} if its key is to lose its home
+     */
+    record Relayout(Slots slots, int[] moves) {
+        int slotFor(int old) {
+            return old < moves.length ? moves[old] : NONE;
+        }
+    }
+
+    /**
+     * No row leaves its slab: a key that has rows and no number there any more gets an unnumbered slot. Only for the thread that moves
+     * homes.
+     */
+    Relayout plan(LearntNumbers next, IntPredicate hasRows) {
+        int shard = next.name().shard();
+        Slots old = slots(shard);
+        int[] moves = new int[old.size()];
+        Arrays.fill(moves, NONE);
+        for (int number = next.count() - 1; number >= 0; number--) {
+            int home = of(next.id(number));
+            if (home != NONE && slabOf(home) == shard && slotOf(home) < moves.length) {
+                moves[slotOf(home)] = number;
+            }
+        }
+        int[] orphans = IntStream.range(0, moves.length)
+                .filter(slot -> moves[slot] == NONE && hasRows.test(slot))
+                .toArray();
+        int[] unnumbered = new int[Long.SIZE * Math.ceilDiv(orphans.length, Long.SIZE)];
+        requireSlots((long) unnumbered.length + next.count());
+        Arrays.fill(unnumbered, KeyIds.NONE);
+        Arrays.setAll(moves, slot -> moves[slot] == NONE ? NONE : unnumbered.length + moves[slot]);
+        for (int i = 0; i < orphans.length; i++) {
+            unnumbered[i] = old.id(orphans[i]);
+            moves[orphans[i]] = i;
+        }
+        return new Relayout(new Slots(next, unnumbered), moves);
+    }
+
+    synchronized void adopt(int shard, Relayout relayout) {
+        Slots old = slots(shard);
+        for (int slot = 0; slot < old.size(); slot++) {
+            int id = old.id(slot);
+            if (of(id) == home(shard, slot)) {
+                int moved = relayout.slotFor(slot);
+                set(id, moved == NONE ? NONE : home(shard, moved));
+            }
+        }
+        slots.set(shard, relayout.slots());
+        claimed.set(shard, relayout.slots().base() > 0);
+        placeAll(shard);
+    }
+
+    synchronized boolean hasClaims() {
+        return !claimed.isEmpty();
+    }
+
+    /** By unnumbered slot of a slab, an alias that would be a better home for its key. It gives no more than {@code most}. */
+    synchronized Map<Integer, Integer> takeClaims(int slab, IntPredicate canMove, int most) {
+        Map<Integer, Integer> claims = new TreeMap<>();
+        Slots own = slots(slab);
+        for (int slot = 0; claimed.get(slab) && slot < own.base() && claims.size() < most; slot++) {
+            int id = own.id(slot);
+            if (id != KeyIds.NONE && aliased.get(id) && of(id) == home(slab, slot)) {
+                int alias = firstAlias(id);
+                if (alias != NONE && canMove.test(slot)) {
+                    claims.put(slot, alias);
+                }
+            }
+        }
+        claimed.set(slab, claims.size() == most);
+        return claims;
+    }
+
+    /** As {@link io.cutline.shard.join.JoinIndices#locate}, for keys by their ids. */
+    public Optional<List<NumberSet>> locate(int[] ids) {
+        List<Extent> extents = new ArrayList<>();
+        List<LongStream.Builder> found =
+                Stream.generate(LongStream::builder).limit(shards).toList();
+        LongIntHashMap seen = new LongIntHashMap(ids.length);
+        // This also fetches each home, so that the lock is not held for the cache misses.
+        int[] rows = IntStream.range(0, ids.length)
+                .filter(row -> ids[row] != KeyIds.NONE && seen.putIfAbsent(ids[row], of(ids[row])))
+                .toArray();
+        synchronized (this) {
+            for (int shard = 0; shard < shards; shard++) {
+                LearntNumbers numbers = numbering(shard);
+                if (numbers == null) {
+                    return Optional.empty();
+                }
+                extents.add(numbers.known().extent());
+                place(numbers);
+            }
+            for (int row : rows) {
+                list(ids[row], row, found);
+            }
+        }
+        return Optional.of(IntStream.range(0, shards)
+                .mapToObj(shard -> setOf(extents.get(shard), found.get(shard).build()))
+                .toList());
+    }
+
+    private void list(int id, int row, List<LongStream.Builder> byShard) {
+        int home = of(id);
+        if (home != NONE && slotOf(home) >= slots(slabOf(home)).base()) {
+            long number = slotOf(home) - slots(slabOf(home)).base();
+            byShard.get(slabOf(home)).add(number << Integer.SIZE | row);
+        }
+        for (int shard = 0; shard < shards && aliased.get(id); shard++) {
+            LongStream.Builder own = byShard.get(shard);
+            slots(shard).visitAliases(id, number -> {
+                own.add((long) number << Integer.SIZE | row);
+                return true;
+            });
+        }
+    }
+
+    private static NumberSet setOf(Extent extent, LongStream numbersAndRows) {
+        long[] sorted = numbersAndRows
+                .filter(both -> both >>> Integer.SIZE < extent.count())
+                .sorted()
+                .toArray();
+        return NumberSet.of(extent, Halves.high(sorted), Halves.low(sorted));
+    }
+
+    public synchronized long heapBytes() {
+        return 4L * homes.length
+                + aliased.size() / Byte.SIZE
+                + IntStream.range(0, slabs())
+                        .mapToLong(slab -> slots(slab).bytes())
+                        .sum();
+    }
+}

@@ -1,0 +1,7 @@
+package io.cutline.shard.slab;
+
+/** A condition on a run, which tests 64 rows at once. */
+public interface MaskTest {
+    /** Clears the bits of the rows that fail. Bit {@code b} of {@code masks[i]} stands for the row {@code 64 * words[i] + b}. */
+    void keep(int[] words, long[] masks, int count);
+}

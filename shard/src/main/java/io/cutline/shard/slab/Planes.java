@@ -1,0 +1,133 @@
+package io.cutline.shard.slab;
+
+import io.cutline.shard.column.Packing;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/**
+ * The highest bits of a column, turned on their side: for each 64 rows, a long of their first bits, then one of their second, and
+ * so on. Those fill a line of the CPU's cache, and a few operations on each compare all 64 rows with a constant. Only rows that tie
+ * with it are read from the column.
+ */
+final class Planes {
+    private static final int MOST_PLANES = 8;
+    private static final int WORDS_AT_ONCE = 256;
+    private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
+
+    private final PackedColumn column;
+    private final MemorySegment memory;
+    private final int planes;
+
+    /** How many lower bits it leaves out. */
+    private final int shift;
+
+    private Planes(PackedColumn column, MemorySegment memory, int planes) {
+        this.column = column;
+        this.memory = memory;
+        this.planes = planes;
+        shift = column.packing().bits() - planes;
+    }
+
+    static Planes of(PackedColumn column, int rows, NativeMemory from, Runnable checkpoint) {
+        int planes = Math.min(MOST_PLANES, column.packing().bits());
+        int words = Math.ceilDiv(rows, Long.SIZE);
+        Planes made = new Planes(column, from.allocate(Long.BYTES * ((long) words * planes + 1)), planes);
+        long[] bytes = new long[Long.BYTES];
+        for (int word = 0; word < words; word++) {
+            if (word % WORDS_AT_ONCE == 0) {
+                checkpoint.run();
+            }
+            made.turn(word, Math.min(Long.SIZE, rows - Long.SIZE * word), bytes);
+        }
+        return made;
+    }
+
+    private void turn(int word, int rows, long[] bytes) {
+        Arrays.fill(bytes, 0);
+        for (int i = 0; i < rows; i++) {
+            bytes[i >>> 3] |= column.packed().get(word << 6 | i) >>> shift << (Byte.SIZE * i);
+        }
+        for (int plane = 0; plane < planes; plane++) {
+            long bits = 0;
+            for (int i = 0; i < bytes.length; i++) {
+                bits |= Long.compress(bytes[i], LOW_BIT_OF_EACH_BYTE << plane) << (Byte.SIZE * i);
+            }
+            memory.setAtIndex(Layouts.LONG, (long) word * planes + plane, bits);
+        }
+    }
+
+    /** Passes the rows with a code from one to another or, if negated, with any other code. NULL never passes. */
+    MaskTest between(long low, long high, boolean negated) {
+        long from = Math.max(low, column.min());
+        long to = Math.min(high, column.max());
+        Packing packing = column.packing();
+        boolean empty = from > to || Long.compareUnsigned(packing.atLeast(from), packing.atMost(to)) > 0;
+        return empty
+                ? (words, masks, count) -> {
+                    for (int i = 0; i < count; i++) {
+                        masks[i] &= negated ? ~column.nullsOf(words[i]) : 0;
+                    }
+                }
+                : new Between(packing.atLeast(from), packing.atMost(to), negated ? -1 : 0);
+    }
+
+    /** For one thread. */
+    private final class Between implements MaskTest {
+        private final long low;
+        private final long high;
+        private final long flip;
+
+        /** Keeps the loop that only fetches from being compiled away. */
+        @SuppressWarnings("unused")
+        private long fetched;
+
+        Between(long low, long high, long flip) {
+            this.low = low;
+            this.high = high;
+            this.flip = flip;
+        }
+
+        @Override
+        public void keep(int[] words, long[] masks, int count) {
+            boolean hasLow = low != 0;
+            boolean hasHigh = high != column.packing().highest();
+            long sum = 0;
+            for (int i = 0, end = hasLow || hasHigh ? count : 0; i < end; i++) {
+                sum += memory.get(Layouts.LONG, 8L * words[i] * planes);
+            }
+            fetched = sum;
+            for (int i = 0; i < count; i++) {
+                long inside = masks[i];
+                if (hasLow) {
+                    inside = atLeast(low, words[i], inside);
+                }
+                if (hasHigh) {
+                    inside ^= atLeast(high + 1, words[i], inside);
+                }
+                masks[i] &= inside ^ flip;
+            }
+            for (int i = 0, end = column.hasNulls() ? count : 0; i < end; i++) {
+                masks[i] &= ~column.nullsOf(words[i]);
+            }
+        }
+    }
+
+    /** Those of some rows whose packed code is at least this. From the lowest plane up, each that differs overrules those before. */
+    private long atLeast(long bound, int word, long mask) {
+        long top = bound >>> shift;
+        long reaching = -1;
+        long differing = 0;
+        long at = 8L * word * planes;
+        for (int plane = 0; plane < planes; plane++) {
+            long bits = memory.get(Layouts.LONG, at + 8L * plane);
+            long differs = bits ^ -(top >>> plane & 1);
+            reaching = (bits & differs) | (reaching & ~differs);
+            differing |= differs;
+        }
+        for (long tied = shift == 0 ? 0 : mask & ~differing; tied != 0; tied &= tied - 1) {
+            long code = column.packed().get(word << 6 | Long.numberOfTrailingZeros(tied));
+            reaching ^= Long.compareUnsigned(code, bound) < 0 ? Long.lowestOneBit(tied) : 0;
+        }
+        return mask & reaching;
+    }
+}

@@ -1,0 +1,11 @@
+package io.cutline.shard.slab;
+
+import java.util.List;
+
+/**
+ * How slabs are to be written afresh.
+ *
+ * @param settled no reader is below these numbers any more. The rows of members that it lacks are dropped
+ * @param checkpoint is run between short steps, and may let other work run or give this up
+ */
+public record Rewrite(List<Stored> columns, Sight settled, Aids aids, Runnable checkpoint) {}

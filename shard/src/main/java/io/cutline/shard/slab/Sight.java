@@ -1,0 +1,35 @@
+package io.cutline.shard.slab;
+
+import java.util.BitSet;
+
+/**
+ * A sequence number for some of a projection's members.
+ *
+ * @param seqNos by member, or {@link #ABSENT}
+ * @param settledRound it is at or past all its members' writes that were followed in this round, and in those before
+ */
+public record Sight(long[] seqNos, int settledRound) {
+    /** No row is visible at this number. */
+    public static final long ABSENT = Long.MIN_VALUE;
+
+    public long of(int member) {
+        return member < seqNos.length ? seqNos[member] : ABSENT;
+    }
+
+    boolean has(int member) {
+        return of(member) != ABSENT;
+    }
+
+    /** Whether it is at or past the write that made this row. */
+    boolean reaches(long name) {
+        return RowName.seqNo(name) <= of(RowName.member(name));
+    }
+
+    BitSet members() {
+        BitSet members = new BitSet(seqNos.length);
+        for (int member = 0; member < seqNos.length; member++) {
+            members.set(member, has(member));
+        }
+        return members;
+    }
+}

@@ -1,0 +1,311 @@
+package io.cutline.shard.slab;
+
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.Morsels;
+import io.cutline.shard.numbering.NumberSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.lucene.internal.hppc.LongIntHashMap;
+
+/** What a scan wants of each slab: its members, at the homes of their keys. */
+public final class Sought {
+    /** Sets of fewer bytes are opened on one thread. */
+    private static final int BYTES_FOR_HELPERS = 32 << 10;
+
+    private static final int BYTES_PER_DETOUR = 20;
+
+    private final Homes homes;
+    private final Wanted[] bySlab;
+
+    /** In the order of their places. */
+    private final List<Detours> detours;
+
+    /** Members whose rows are found by way of their ids: aliases, numbers of an epoch that the slab is not in, and plain keys. */
+    private static final class Detours {
+        private int[] ids = {};
+        private int[] codes = {};
+        private int[] places = {};
+        private int[] homes;
+        private int[] handles;
+        private int count;
+
+        void add(int id, int code, int place) {
+            if (count == ids.length) {
+                ids = Arrays.copyOf(ids, 2 * count + 8);
+                codes = Arrays.copyOf(codes, ids.length);
+                places = Arrays.copyOf(places, ids.length);
+            }
+            ids[count] = id;
+            codes[count] = code;
+            places[count++] = place;
+        }
+
+        void findHomes(Homes all) {
+            homes = new int[count];
+            handles = new int[count];
+            for (int i = 0; i < count; i++) {
+                homes[i] = all.of(ids[i]);
+            }
+        }
+    }
+
+    private Sought(Homes homes, int lists) {
+        this.homes = homes;
+        bySlab = new Wanted[homes.slabs()];
+        detours = Stream.generate(Detours::new).limit(lists).toList();
+    }
+
+    /** For a list of distinct ids, and any {@link KeyIds#NONE}. A member's place is its position. */
+    public static Sought ofIds(Homes homes, int[] ids) {
+        Sought sought = new Sought(homes, 1);
+        Detours all = sought.detours.getFirst();
+        all.ids = ids;
+        all.codes = ids;
+        all.places = new int[ids.length];
+        Arrays.setAll(all.places, place -> place);
+        all.count = ids.length;
+        all.findHomes(homes);
+        sought.addDetours();
+        return sought;
+    }
+
+    /**
+     * For the places of a join from one up to another. A member's code is its tag by code.
+     *
+     * @param learnt for each set, and knows all its extent
+     */
+    public static Sought of(Homes homes, IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
+        return open(homes, join, learnt, from, to).addDetours();
+    }
+
+    /** For all the places of a join, whose keys are given homes if they have none. */
+    public static Sought withHomes(Homes homes, IndexJoin join, List<LearntNumbers> learnt) {
+        Sought sought = open(homes, join, learnt, 0, join.size());
+        for (Detours some : sought.detours) {
+            for (int i = 0; i < some.count; i++) {
+                some.homes[i] = some.ids[i] == KeyIds.NONE ? Homes.NONE : homes.assign(some.ids[i]);
+            }
+        }
+        return sought.addDetours();
+    }
+
+    private static Sought open(Homes homes, IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
+        List<NumberSet> sets = join.sets();
+        Sought sought = new Sought(homes, sets.size());
+        List<Runnable> openers = new ArrayList<>();
+        long bytes = 0;
+        for (int i = 0, place = 0; i < sets.size(); place += sets.get(i++).size()) {
+            NumberSet set = sets.get(i);
+            if (Math.max(place, from) < Math.min(place + set.size(), to)) {
+                openers.add(sought
+                .new Opener(set, learnt.get(i), sought.detours.get(i), join.codeBases()[i], place, from, to));
+                bytes += set.sizeInBytes();
+            }
+        }
+        if (bytes < BYTES_FOR_HELPERS) {
+            openers.forEach(Runnable::run);
+        } else {
+            CpuScheduler.forEach(openers.size(), i -> openers.get(i).run());
+        }
+        return sought;
+    }
+
+    /** Reads one set. */
+    private final class Opener implements Runnable, NumberSet.Sink {
+        private final NumberSet set;
+        private final LearntNumbers numbers;
+        private final Detours own;
+        private final int codeBase;
+        private final int from;
+        private final int to;
+        private int place;
+
+        // Null, and unused, unless the slab's slots are the set's numbers.
+        private Wanted direct;
+        private long[] aliases;
+        private int firstBlock;
+
+        Opener(NumberSet set, LearntNumbers numbers, Detours own, int codeBase, int place, int from, int to) {
+            this.set = set;
+            this.numbers = numbers;
+            this.own = own;
+            this.codeBase = codeBase;
+            this.place = place;
+            this.from = from;
+            this.to = to;
+        }
+
+        @Override
+        public void run() {
+            int shard = numbers.name().shard();
+            homes.place(numbers);
+            Slots slots = homes.slots(shard);
+            if (numbers.equals(slots.numbers) && slots.placed() >= set.extent().count()) {
+                direct = new Wanted(
+                        slots, (int) Math.min(Math.min(set.size(), to - from), set.sizeInBytes() + set.size() / 32));
+                aliases = slots.aliasBits();
+                firstBlock = slots.base() / Long.SIZE;
+            }
+            set.forEach(this);
+            if (direct != null) {
+                listAliases();
+                direct.sorted = direct.count;
+                bySlab[shard] = direct;
+            }
+            for (int i = 0; i < own.count; i++) {
+                own.ids[i] = numbers.id(own.ids[i]);
+            }
+            own.findHomes(homes);
+        }
+
+        @Override
+        public void add(int block, long keys, int code) {
+            int first = place;
+            long some = keys;
+            place += Long.bitCount(keys);
+            if (first < from || place > to) {
+                some = lowest(keys, to - first) & ~lowest(keys, from - first);
+                first = Math.max(first, from);
+            }
+            if (direct == null) {
+                addEach(block, some, some, codeBase + code, first);
+            } else if (some != 0) {
+                direct.add(firstBlock + block, some, codeBase + code, first);
+            }
+        }
+
+        private void listAliases() {
+            int[] entries = new int[direct.count + 1];
+            int found = 0;
+            // With no branch, so that the cache misses overlap.
+            for (int entry = 0; entry < direct.count; entry++) {
+                long some = direct.slots[entry] & aliases[direct.blocks[entry] - firstBlock];
+                entries[found] = entry;
+                found += (int) ((some | -some) >>> 63);
+            }
+            for (int i = 0; i < found; i++) {
+                int entry = entries[i];
+                int block = direct.blocks[entry] - firstBlock;
+                long all = direct.slots[entry];
+                addEach(block, all, all & aliases[block], direct.codes[entry], direct.firstPlaces[entry]);
+            }
+        }
+
+        /** Until all are listed, they have their numbers in place of ids. */
+        private void addEach(int block, long all, long chosen, int code, int firstPlace) {
+            for (long left = chosen; left != 0; left &= left - 1) {
+                int bit = Long.numberOfTrailingZeros(left);
+                own.add(block << 6 | bit, code, firstPlace + Long.bitCount(all & ~(-1L << bit)));
+            }
+        }
+    }
+
+    /** So many of the lowest bits that are set. */
+    private static long lowest(long bits, int count) {
+        return count <= 0 ? 0 : count >= Long.SIZE ? bits : Long.expand(~(-1L << count), bits);
+    }
+
+    private Sought addDetours() {
+        for (Detours some : detours) {
+            for (int i = 0; i < some.count; i++) {
+                // An alias in a set that was opened later may have become its home meanwhile.
+                int home = some.homes[i] != Homes.NONE ? some.homes[i] : homes.of(some.ids[i]);
+                some.homes[i] = home;
+                if (home != Homes.NONE) {
+                    int slab = homes.slabOf(home);
+                    if (bySlab[slab] == null) {
+                        bySlab[slab] = new Wanted(homes.slots(slab), 3 * some.count / (2 * bySlab.length) + 2);
+                    }
+                    some.handles[i] = bySlab[slab].count << 6 | (home & 63);
+                    bySlab[slab].add(homes.slotOf(home) >>> 6, 1L << home, some.codes[i], some.places[i]);
+                }
+            }
+        }
+        return this;
+    }
+
+    /** Null if it wants nothing of the slab. */
+    public Wanted of(int slab) {
+        return bySlab[slab];
+    }
+
+    Homes homes() {
+        return homes;
+    }
+
+    /** Leaves out each member whose key an earlier one has, and then those below a place. */
+    public Sought firstsFrom(int place) {
+        visitRepeats(0, (home, handle, _, _) -> {
+            if (home != Homes.NONE) {
+                bySlab[homes.slabOf(home)].leaveOut(handle >>> 6, 1L << handle);
+            }
+        });
+        for (Wanted wanted : bySlab) {
+            for (int entry = 0; place > 0 && wanted != null && entry < wanted.count; entry++) {
+                wanted.leaveOut(entry, lowest(wanted.slots[entry], place - wanted.firstPlaces[entry]));
+            }
+        }
+        return this;
+    }
+
+    /** As {@link Morsels#repeats}, among the places from this one on. */
+    public Morsels.Repeats repeats(int fromPlace) {
+        LongStream.Builder pairs = LongStream.builder();
+        visitRepeats(fromPlace, (_, _, place, first) -> pairs.add((long) place << Integer.SIZE | first));
+        long[] sorted = pairs.build().sorted().toArray();
+        return new Morsels.Repeats(Halves.high(sorted), Halves.low(sorted));
+    }
+
+    private interface RepeatVisitor {
+        void visit(int home, int handle, int place, int firstPlace);
+    }
+
+    /** At most one member of a key is at its home, so any that repeats is a detour, or is repeated by one. */
+    private void visitRepeats(int fromPlace, RepeatVisitor visitor) {
+        LongIntHashMap firstPlaces =
+                new LongIntHashMap(detours.stream().mapToInt(some -> some.count).sum());
+        for (Detours some : detours) {
+            for (int i = 0; i < some.count; i++) {
+                int place = some.places[i];
+                if (some.ids[i] == KeyIds.NONE || place < fromPlace) {
+                    continue;
+                }
+                int first = firstPlaces.getOrDefault(some.ids[i], -1);
+                if (first < 0) {
+                    first = firstOf(some.homes[i], place, fromPlace, visitor);
+                    firstPlaces.put(some.ids[i], first);
+                }
+                if (first < place) {
+                    visitor.visit(some.homes[i], some.handles[i], place, first);
+                }
+            }
+        }
+    }
+
+    /** The lower of a key's first detour and the member at its home. If that member is the later, it is visited. */
+    private int firstOf(int home, int place, int fromPlace, RepeatVisitor visitor) {
+        Wanted wanted = home == Homes.NONE ? null : bySlab[homes.slabOf(home)];
+        int handle = wanted == null ? -1 : wanted.handleOf(homes.slotOf(home));
+        int atHome = handle < 0 ? -1 : wanted.place(handle);
+        if (atHome > place) {
+            visitor.visit(home, handle, atHome, place);
+        }
+        return atHome < fromPlace ? place : Math.min(atHome, place);
+    }
+
+    /** What it takes of the heap. */
+    public long bytes() {
+        long bytes = 0;
+        for (Wanted wanted : bySlab) {
+            bytes += wanted == null ? 0 : (long) Wanted.BYTES_PER_ENTRY * wanted.blocks.length;
+        }
+        for (Detours some : detours) {
+            bytes += (long) BYTES_PER_DETOUR * some.count;
+        }
+        return bytes;
+    }
+}

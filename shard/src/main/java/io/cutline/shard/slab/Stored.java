@@ -1,0 +1,26 @@
+package io.cutline.shard.slab;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.shard.column.Dictionary;
+import io.cutline.shard.column.SharedField;
+
+/**
+ * A column, and the way in which a projection holds it.
+ *
+ * @param dictionary what its codes stand for. Null for text that is held as it is, and for other types
+ */
+public record Stored(SharedField field, Dictionary dictionary) {
+    /** By codes, if its parts have them. */
+    public static Stored of(SharedField field) {
+        return new Stored(field, hasCodes(field.column()) ? field.dictionary() : null);
+    }
+
+    public static boolean hasCodes(Column column) {
+        return !column.fullText() && !column.equals(Column.ID) && !column.equals(Column.SOURCE);
+    }
+
+    public boolean isText() {
+        return dictionary == null && field.column().type() == Type.TEXT;
+    }
+}
