@@ -31,20 +31,37 @@ final class Numbers {
 
     /** Reads in any order, and quickest in sequence. For one thread. */
     final class Reader {
+        /** After so many reads of one block, the next is unpacked whole. */
+        private static final int READS_OF_A_SCAN = NumberBlock.SIZE / 4;
+
         private IndexInput in;
         private int blockNumber = -1;
         private NumberBlock block;
         private long firstBit;
+        private int reads;
+        private long[] unpacked;
+        private int unpackedNumber = -1;
 
         long get(int index) throws IOException {
-            if (index >>> NumberBlock.SHIFT != blockNumber) {
-                enter(index >>> NumberBlock.SHIFT);
-            }
             int place = index & (NumberBlock.SIZE - 1);
+            int number = index >>> NumberBlock.SHIFT;
+            return number == unpackedNumber ? unpacked[place] : getPacked(number, place);
+        }
+
+        private long getPacked(int number, int place) throws IOException {
+            if (number != blockNumber) {
+                boolean scanning = number == blockNumber + 1
+                        && (reads >= READS_OF_A_SCAN || (unpacked != null && unpackedNumber == blockNumber));
+                enter(number);
+                // The last block may be short.
+                if (scanning && number + 1 < blocks.length) {
+                    unpack();
+                }
+            }
+            reads++;
             int width = block.width();
-            return block.number(
-                    place,
-                    width == 0 ? 0 : BitWriter.read(in, firstBit + (long) place * width) >>> (Long.SIZE - width));
+            long bits = width == 0 ? 0 : BitWriter.read(in, firstBit + (long) place * width);
+            return block.number(place, bits >>> (Long.SIZE - width));
         }
 
         private void enter(int number) throws IOException {
@@ -57,6 +74,22 @@ final class Numbers {
                 firstBit = Byte.SIZE * in.getFilePointer();
             }
             blockNumber = number;
+            reads = 0;
+        }
+
+        private void unpack() throws IOException {
+            unpacked = unpacked == null ? new long[NumberBlock.SIZE] : unpacked;
+            int width = block.width();
+            long bits = 0;
+            for (int place = 0, good = 0; place < unpacked.length; place++, good -= width) {
+                if (good < width) {
+                    bits = BitWriter.read(in, firstBit + (long) place * width);
+                    good = BitWriter.BITS_READ;
+                }
+                unpacked[place] = block.number(place, bits >>> (Long.SIZE - width));
+                bits <<= width;
+            }
+            unpackedNumber = blockNumber;
         }
     }
 

@@ -89,7 +89,7 @@ public final class Conversion extends NeededEntries {
         Entries before = new Entries(in);
         Entries after = new Entries(written);
         for (int entry = 0, copy = 0; entry < maxDoc(); entry++) {
-            if (getLiveDocs().get(entry) && !before.equal(entry, after, copy++)) {
+            if (isNeeded(entry) && !before.equal(entry, after, copy++)) {
                 return false;
             }
             betweenEntries.run();

@@ -16,9 +16,13 @@ public sealed class NeededEntries extends FilterCodecReader permits Conversion {
         this.count = needed.cardinality();
     }
 
+    final boolean isNeeded(int entry) {
+        return needed.get(entry);
+    }
+
     @Override
     public final Bits getLiveDocs() {
-        return needed;
+        return count == maxDoc() ? null : needed;
     }
 
     @Override

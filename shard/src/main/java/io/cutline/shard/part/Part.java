@@ -95,6 +95,11 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
 
     abstract Sources sources() throws IOException;
 
+    /** Sources that give the same value for this column. Other values may be left out. */
+    Sources sourcesFor(Column column) throws IOException {
+        return sources();
+    }
+
     /** How many rows there are up to the last that was stored with no columns at all. */
     abstract int rowsThroughLastSourceOnly();
 
@@ -121,7 +126,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
             return readStoredText(column.name(), rows, count, into, offset, admits);
         }
         Function<byte[], Object> reader = readerOf(column);
-        Sources sources = sources();
+        Sources sources = sourcesFor(column);
         int read = 0;
         for (; read < count && rows[read] < earlier; read++) {
             // The value cannot be longer than its source.
@@ -206,7 +211,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     private boolean loadFromSources(Column column, int rows, Codes.Builder into) throws IOException {
         if (into.size() < rows) {
             Function<byte[], Object> reader = readerOf(column);
-            Sources sources = sources();
+            Sources sources = sourcesFor(column);
             for (int row = into.size(); row < rows; row++) {
                 if (!into.addValue(reader.apply(sources.of(row)))) {
                     return false;

@@ -174,6 +174,11 @@ public final class Segment extends Part {
         return SegmentSources.of(reader);
     }
 
+    @Override
+    Sources sourcesFor(Column column) throws IOException {
+        return SegmentSources.around(reader, column.name());
+    }
+
     /** As from {@link ElementLists}. The {@link #rowsBefore} the field have none. */
     BinaryDocValues listsOf(Mapping.Field field) throws IOException {
         return DocValues.getBinary(reader, Shape.LIST + field.name());

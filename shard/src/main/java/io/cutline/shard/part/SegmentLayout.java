@@ -9,7 +9,6 @@ import io.cutline.shard.Version;
 import io.cutline.shard.codec.ColumnsReader;
 import io.cutline.shard.codec.IdFinder;
 import io.cutline.shard.codec.SegmentCodec;
-import io.cutline.shard.column.Coding;
 import io.cutline.shard.shape.Cell;
 import io.cutline.shard.shape.Shape;
 import io.cutline.shard.shape.ShapeCutter;
@@ -76,6 +75,7 @@ public final class SegmentLayout {
     /** As {@link #storedFrom}, by the name of a field of elements. */
     private final Map<String, Long> listedFrom = new HashMap<>();
 
+    private final Map<Integer, WordsField.Splitter> splitters = new HashMap<>();
     private final ShapeCutter cutter = new ShapeCutter(cells::get);
 
     /** Counts the rows that have been laid out. */
@@ -206,9 +206,11 @@ public final class SegmentLayout {
                 continue;
             }
             if (!document.isText(position)) {
-                fields.add(cell.number(Coding.of(document.value(position))));
+                fields.add(cell.number(document.code(position)));
             } else if (mapping.fields().get(position).type().isFullText()) {
-                fields.add(new WordsField(cell.name, document.utf8(position), position, crowding));
+                fields.add(splitters
+                        .computeIfAbsent(position, WordsField.Splitter::new)
+                        .fieldOf(cell.name, document.utf8(position), crowding));
                 fields.add(cell.bytes(document.utf8(position)));
             } else {
                 BytesRef keyword = document.utf8(position);

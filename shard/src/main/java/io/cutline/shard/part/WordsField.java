@@ -2,6 +2,7 @@ package io.cutline.shard.part;
 
 import io.cutline.core.expr.value.Words;
 import java.io.IOException;
+import java.io.Reader;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -28,27 +29,56 @@ final class WordsField extends Field {
         WORDS.freeze();
     }
 
-    private final int position;
-    private final Crowding crowding;
+    private static final Reader UNUSED = Reader.nullReader();
 
-    WordsField(String name, BytesRef text, int position, Crowding crowding) {
-        super(name, Words.readerOf(text), WORDS);
-        this.position = position;
-        this.crowding = crowding;
+    private final BytesRef text;
+    private final Splitter splitter;
+
+    private WordsField(String name, BytesRef text, Splitter splitter) {
+        super(name, UNUSED, WORDS);
+        this.text = text;
+        this.splitter = splitter;
     }
 
     @Override
     public TokenStream tokenStream(Analyzer analyzer, TokenStream reuse) {
-        return new UntilCrowded(analyzer.tokenStream(name(), readerValue()));
+        return splitter.plain.start(text)
+                ? splitter.plainUntilCrowded
+                : new UntilCrowded(analyzer.tokenStream(name(), Words.readerOf(text)), splitter);
     }
 
-    private final class UntilCrowded extends TokenFilter {
+    /** Makes the fields of one position in a mapping. */
+    static final class Splitter {
+        private final int position;
+        private final PlainWords plain = new PlainWords();
+        private final TokenStream plainUntilCrowded = new UntilCrowded(plain, this);
+        private Crowding crowding;
+
+        Splitter(int position) {
+            this.position = position;
+        }
+
+        WordsField fieldOf(String name, BytesRef text, Crowding ofSegment) {
+            crowding = ofSegment;
+            return new WordsField(name, text, this);
+        }
+    }
+
+    private static final class UntilCrowded extends TokenFilter {
         private final CharTermAttribute word = addAttribute(CharTermAttribute.class);
         private final TermToBytesRefAttribute utf8 = getAttribute(TermToBytesRefAttribute.class);
+        private final Splitter field;
         private boolean givenUp;
 
-        UntilCrowded(TokenStream words) {
+        UntilCrowded(TokenStream words, Splitter field) {
             super(words);
+            this.field = field;
+        }
+
+        @Override
+        public void reset() throws IOException {
+            super.reset();
+            givenUp = false;
         }
 
         @Override
@@ -56,8 +86,8 @@ final class WordsField extends Field {
             if (givenUp || !input.incrementToken()) {
                 return false;
             }
-            crowding.add(position, utf8.getBytesRef());
-            givenUp = crowding.isCrowded();
+            field.crowding.add(field.position, utf8.getBytesRef());
+            givenUp = field.crowding.isCrowded();
             if (givenUp) {
                 word.setEmpty().append(UNFINISHED);
             }

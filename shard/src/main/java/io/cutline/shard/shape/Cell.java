@@ -5,6 +5,9 @@ import org.apache.lucene.util.BytesRef;
 
 /** What one column holds for the row that is being cut or spelled. */
 public interface Cell {
+    /** For a column that a reader has no use for. Its values are spelled as 0 or an empty string. */
+    Cell UNREAD = into -> into.set(0);
+
     /** False if the row has nothing there. */
     boolean read(Value into) throws IOException;
 

@@ -39,6 +39,11 @@ public final class ShapeCutter {
 
     private boolean runHasElement;
 
+    /** While rows keep having one shape, it is tried before any cutting. */
+    private BytesRef last = new BytesRef();
+
+    private boolean lastWasRepeated;
+
     /** @param cells as for a {@link ShapeSpeller} */
     public ShapeCutter(IOFunction<String, Cell> cells) {
         slots = new Slots(cells);
@@ -49,21 +54,25 @@ public final class ShapeCutter {
 
     /** The shape of the row that the cells are at. */
     public BytesRef cut(BytesRef source) throws IOException {
+        spelled.growNoCopy(source.length);
+        if (lastWasRepeated && spellsBack(last, source)) {
+            return last;
+        }
         shape = new BytesRefBuilder();
         shape.growNoCopy(source.length);
-        spelled.growNoCopy(source.length);
-        if (!walk(source) || !spellsBack(source)) {
+        if (!walk(source) || !spellsBack(shape.get(), source)) {
             shape.clear();
             shape.append(Shape.WHOLE);
             shape.append(source);
         }
-        return shape.get();
+        lastWasRepeated = last.bytesEquals(shape.get());
+        last = shape.get();
+        return last;
     }
 
-    private boolean spellsBack(BytesRef source) throws IOException {
+    private boolean spellsBack(BytesRef candidate, BytesRef source) throws IOException {
         spelled.clear();
-        speller.spell(shape.get(), spelled);
-        return spelled.get().bytesEquals(source);
+        return speller.spell(candidate, spelled) && spelled.get().bytesEquals(source);
     }
 
     /** False if it gave up. */

@@ -15,13 +15,13 @@ public final class ShapeSpeller {
         slots = new Slots(cells);
     }
 
-    /** Appends the source of the row that the cells are at. */
-    public void spell(BytesRef shape, BytesRefBuilder out) throws IOException {
+    /** Appends the source of the row that the cells are at. False if the row lacks a value that the shape names. */
+    public boolean spell(BytesRef shape, BytesRefBuilder out) throws IOException {
         byte[] bytes = shape.bytes;
         int end = shape.offset + shape.length;
         if (shape.length > 0 && bytes[shape.offset] == Shape.WHOLE) {
             out.append(bytes, shape.offset + 1, shape.length - 1);
-            return;
+            return true;
         }
         slots.rewind();
         for (int at = shape.offset; at < end; ) {
@@ -31,14 +31,28 @@ public final class ShapeSpeller {
                 Style style = Style.read(bytes, mark + 1);
                 int name = mark + 1 + Style.BYTES;
                 mark = Shape.nextMark(bytes, name, end, Shape.SLOT_END);
-                if (!slots.find(bytes, name, mark).take(value)) {
-                    throw new IllegalStateException("a row lacks a value that its shape names");
+                if (!fill(slots.find(bytes, name, mark), style, out)) {
+                    return false;
                 }
-                style.spell(value, out);
             }
             at = mark + 1;
         }
         // A wide text should not outlive its row.
         value.set(0);
+        return true;
+    }
+
+    private boolean fill(Slots.Slot slot, Style style, BytesRefBuilder out) throws IOException {
+        if (slot.isUnread()) {
+            if (!style.equals(Style.SKIPPED) && out.byteAt(out.length() - 1) != '"') {
+                out.append((byte) '0');
+            }
+            return true;
+        }
+        boolean found = slot.take(value);
+        if (found) {
+            style.spell(value, out);
+        }
+        return found;
     }
 }

@@ -36,6 +36,10 @@ final class Slots {
             this.isList = isList;
         }
 
+        boolean isUnread() {
+            return Cell.UNREAD.equals(cell);
+        }
+
         /** The row's value, or of a list the next that is not null. False if there is none. */
         boolean take(Cell.Value into) throws IOException {
             return cell != null && (isList ? takeFromList(into) : cell.read(into));

@@ -13,6 +13,7 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.document.DocumentParser;
 import io.cutline.simulation.Seeds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,6 +46,13 @@ class SourcePropertyTest {
             new Mapping.Field("at", FieldType.DATE_NANOS),
             new Mapping.Field("late", FieldType.KEYWORD, Map.of(FieldOption.COERCE, "")),
             new Mapping.Field("body", FieldType.TEXT, Map.of(FieldOption.ARRAY, ""))));
+
+    /** These are read from sources that lack the values of other fields. */
+    private static final List<Mapping.Field> NEVER_MAPPED = List.of(
+            new Mapping.Field("extra.key", FieldType.KEYWORD),
+            new Mapping.Field("n", FieldType.DOUBLE),
+            new Mapping.Field("o.n", FieldType.LONG),
+            new Mapping.Field("key.words", FieldType.TEXT, Map.of(FieldOption.SUB_FIELD, "")));
 
     @TempDir
     Path root;
@@ -136,6 +144,14 @@ class SourcePropertyTest {
             assertThat(one.rows(SOURCES, one.shard.maxSeqNo()))
                     .hasSize(sources.size())
                     .allMatch(row -> row.get(1).equals(sources.get((String) row.get(0))));
+            for (Mapping.Field field : NEVER_MAPPED) {
+                var spec = new ScanSpec(List.of(Column.ID, field.column()), Expr.TRUE, List.of(), List.of(0, 1));
+                var reader = DocumentParser.readerOf(field.column());
+                for (List<Object> row : one.rows(spec, one.shard.maxSeqNo())) {
+                    byte[] source = sources.get((String) row.get(0)).getBytes(StandardCharsets.UTF_8);
+                    assertThat(row.get(1)).isEqualTo(reader.apply(source));
+                }
+            }
             for (DeletedId gone : deleted.values()) {
                 assertThat(one.shard.get(gone.id())).isEqualTo(new Lookup.Deleted(gone.version()));
                 assertThat(one.shard.tombstones(gone.version().seqNo(), 1)).containsExactly(gone);

@@ -41,21 +41,23 @@ final class StorageBenchmark {
     private static final int COLD_READS = 300;
 
     private final ManualBackground background = new ManualBackground();
-    private final LuceneShardStore store = new LuceneShardStore(
-            new Limits(2L << 30, 1L << 30, 256 << 20, Duration.ofDays(1)),
-            background::nanoTime,
-            background,
-            LuceneShardStore::map);
     private final Map<String, Long> nanos = new LinkedHashMap<>();
     private final Map<String, byte[]> sample = new HashMap<>();
     private final Path folder;
     private final Mapping mapping;
+    private LuceneShardStore store;
     private Shard shard;
     private long wallMillis;
 
     private StorageBenchmark(Path folder, Mapping mapping) throws IOException {
         this.folder = folder;
         this.mapping = mapping;
+        open();
+    }
+
+    private void open() throws IOException {
+        Limits limits = new Limits(2L << 30, 1L << 30, 256 << 20, Duration.ofDays(1));
+        store = new LuceneShardStore(limits, background::nanoTime, background, LuceneShardStore::map);
         shard = OneShard.open(store, folder);
     }
 
@@ -146,8 +148,8 @@ final class StorageBenchmark {
                             .toList()));
         }
         report("each", ids.size());
-        shard.close();
-        time("open", () -> shard = OneShard.open(store, folder));
+        store.close();
+        time("open", this::open);
         evict();
         long start = System.nanoTime();
         get(ids.subList(0, COLD_READS));
