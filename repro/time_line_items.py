@@ -144,11 +144,18 @@ def main() -> None:
     for _ in range(options.repeats):
         for name, query in QUERIES.items():
             over_http(node, query, answers[name])
+    # In turns, so that a busy moment of the machine falls on all alike.
+    rest: dict[str, list[float]] = {name: [] for name in QUERIES}
+    sql: dict[str, list[float]] = {name: [] for name in QUERIES}
+    for turn in range(options.repeats):
+        for name, query in QUERIES.items():
+            rest[name].append(over_http(node, query, answers[name]))
+            if turn % 8 == 0:
+                sql[name].append(over_sql(addresses["sql"], query, answers[name], 5))
     print("| ms | first | HTTP, median | worst | SQL, median |")
-    for name, query in QUERIES.items():
-        sql = over_sql(addresses["sql"], query, answers[name], options.repeats)
-        times = [over_http(node, query, answers[name]) for _ in range(options.repeats)]
-        print(f"| {name} | {first[name]:.0f} | {statistics.median(times):.1f} | {max(times):.1f} | {sql:.1f} |")
+    for name, times in rest.items():
+        median = statistics.median
+        print(f"| {name} | {first[name]:.0f} | {median(times):.1f} | {max(times):.1f} | {median(sql[name]):.1f} |")
 
 
 if __name__ == "__main__":

@@ -78,15 +78,10 @@ class ImportTest {
         Program run = Program.run(Map.of(), command("shops"));
         assertThat(run.exitCode()).as(run.output()).isEqualTo(1);
         assertThat(run.output())
-                .contains(
-                        "tags: an array",
-                        "spot: no column",
-                        "note: analyzer",
-                        "staff: nested",
-                        "rejected huge",
-                        "2 documents copied");
+                .contains("tags: an array", "spot: no column", "note: analyzer", "rejected huge", "2 documents copied");
+
         assertThat(copy.sql(
-                                "SELECT \"city.keyword\", \"tags.keyword\", price, opened::text, \"staff.age\" FROM shops ORDER BY _id")
+                                "SELECT \"city.keyword\", \"tags.keyword\", price, opened::text, ARRAY(SELECT age FROM \"shops.staff\" s WHERE s._id = shops._id ORDER BY _position) FROM shops ORDER BY _id")
                         .require()
                         .get("rows"))
                 .hasToString(

@@ -7,6 +7,7 @@ import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class NestedFieldsTest {
     private static final String ORDERS = """
             {'settings': {'number_of_shards': 2, 'number_of_replicas': 0}, 'mappings': {'dynamic': %s, 'properties': {
-              'vendor': {'type': 'keyword'},
+              'vendor': {'type': 'keyword'}, 'total': {'type': 'scaled_float', 'scaling_factor': 100},
               'lines': {'type': 'nested', 'properties': {
                 'sku': {'type': 'keyword'}, 'price': {'type': 'scaled_float', 'scaling_factor': 100},
                 'size': {'properties': {'w': {'type': 'integer'}}}}}}}}""";
@@ -118,7 +119,7 @@ class NestedFieldsTest {
                 SELECT table_name, string_agg(column_name || ' ' || data_type, ', ' ORDER BY ordinal_position)
                 FROM information_schema.columns WHERE table_name LIKE 'open%' GROUP BY 1 ORDER BY 1"""))
                 .isEqualTo(
-                        "[['open','vendor text'],['open.lines','sku text, price numeric, size.w integer, n bigint, codes ARRAY']]");
+                        "[['open','vendor text, total numeric'],['open.lines','sku text, price numeric, size.w integer, n bigint, codes ARRAY']]");
         JsonNode mapping = rest.get("/open/_mapping").require().at("/open/mappings");
         rest.put("/open/_mapping", mapping.toString()).require();
         assertThat(rest.get("/open/_mapping").require().at("/open/mappings")).isEqualTo(mapping);
@@ -127,12 +128,13 @@ class NestedFieldsTest {
     @Test
     void joinsToTheirOwnDocumentsStayInTheShards() {
         send("PUT /own", ORDERS.formatted(false)).require();
-        assertThat(List.of(
-                        "own o JOIN \"own.lines\" l USING (_id) WHERE vendor <> sku",
-                        "\"own.lines\" l, own o WHERE l._id = o._id",
-                        "own o LEFT JOIN \"own.lines\" l ON l._id = o._id AND sku = 'A'",
-                        "own WHERE _id IN (SELECT _id FROM \"own.lines\" WHERE sku = 'A')",
-                        "own o WHERE NOT EXISTS (SELECT FROM \"own.lines\" l WHERE l._id = o._id AND price > 1)"))
+        assertThat(
+                        List.of(
+                                "own o JOIN \"own.lines\" l USING (_id) WHERE vendor <> sku",
+                                "\"own.lines\" l, own o WHERE l._id = o._id",
+                                "own o LEFT JOIN \"own.lines\" l ON l._id = o._id AND sku = 'A'",
+                                "own WHERE _id IN (SELECT _id FROM \"own.lines\" WHERE sku = 'A')",
+                                "own o WHERE NOT EXISTS (SELECT FROM \"own.lines\" l WHERE l._id = o._id AND price * 2 > o.total)"))
                 .allSatisfy(from -> assertThat(rows("EXPLAIN SELECT count(*) FROM " + from))
                         .contains("Scan own")
                         .doesNotContain("Stage"));
@@ -166,6 +168,44 @@ class NestedFieldsTest {
             }
         }
         assertThat(seen.size()).isEqualTo(documents * lines);
+    }
+
+    @Test
+    void aLateNestedFieldLeavesOutWhatDoesNotFitAndIsRestoredSo(@TempDir Path dir) throws IOException {
+        send("PUT /late", "{'settings': {'number_of_replicas': 0}}").require();
+        send("PUT /late/_doc/1", "{'lines': [{'n': 'many'}, {'n': 2}]}").require();
+        send("PUT /late/_doc/2", "{'lines': [{'n': 3}, 'none']}").require();
+        send("PUT /late/_mapping", "{'properties': {'lines.n': {'type': 'long'}, 'lines': {'type': 'nested'}}}")
+                .require();
+        String all = "SELECT _id, n FROM \"late.lines\" ORDER BY _position";
+        assertThat(rows(all)).isEqualTo("[['1',null],['1',2]]");
+
+        tool("backup", dir.resolve("backup").toString(), "late");
+        rest.delete("/late").require();
+        tool("restore", dir.resolve("backup").toString());
+        assertThat(rows(all)).isEqualTo("[['1',null],['1',2]]");
+    }
+
+    @Test
+    void loadMakesATableOfAnArrayOfObjects(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("orders.json"), """
+                {"n": 1, "lines": []}
+                {"n": 2, "lines": [{"sku": "A", "_id": 5, "tags": ["x"], "taxes": [{"rate": 7}]}, null]}
+                {"n": 3, "lines": {"sku": "B"}, "mixed": [{"a": 1}, 2]}
+                """);
+        Program.run(
+                        Map.of(),
+                        Program.HOME.resolve("bin/cutline").toString(),
+                        "load",
+                        "loaded",
+                        file.toString(),
+                        "--http",
+                        cluster.node(0).http())
+                .require();
+
+        assertThat(rows("SELECT o.*, l.* FROM loaded o JOIN \"loaded.lines\" l USING (_id) ORDER BY n"))
+                .isEqualTo("[[2,'A'],[3,'B']]");
+        assertThat(rows("TABLE \"loaded.lines.taxes\"")).isEqualTo("[[7]]");
     }
 
     @Test

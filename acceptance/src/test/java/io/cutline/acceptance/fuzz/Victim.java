@@ -3,6 +3,7 @@ package io.cutline.acceptance.fuzz;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.NodeConfig;
+import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.net.state.NodeTraits;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,7 +34,7 @@ final class Victim implements AutoCloseable {
     /** The names are those of the differential tests, whose statements seed the SQL target. */
     static final List<String> INDICES = List.of("makers", "sales", "parts");
 
-    static final Mapping MAPPING = new Mapping(Stream.of(
+    private static final Mapping FLAT = new Mapping(Stream.of(
                     "id INTEGER",
                     "code KEYWORD",
                     "name KEYWORD",
@@ -50,6 +52,29 @@ final class Victim implements AutoCloseable {
             .map(field -> field.split(" "))
             .map(field -> new Mapping.Field(field[0], FieldType.valueOf(field[1])))
             .toList());
+
+    /** The fields of {@link #MAPPING} that are not in {@link #FLAT}. */
+    private static final String NESTED = """
+            "lines": {"type": "nested", "properties": {"sku": {"type": "keyword"},
+              "price": {"type": "scaled_float", "scaling_factor": 100},
+              "taxes": {"type": "nested", "properties": {"rate": {"type": "long"}}}}},""";
+
+    static final Mapping MAPPING = FLAT.with(List.of(
+            new Mapping.Field("lines", FieldType.NESTED),
+            new Mapping.Field("lines.sku", FieldType.KEYWORD).within(List.of("lines")),
+            new Mapping.Field(
+                            "lines.price",
+                            FieldType.SCALED_FLOAT,
+                            Map.of(
+                                    FieldOption.SCALING_FACTOR,
+                                    "100.0",
+                                    FieldOption.COERCE,
+                                    "",
+                                    FieldOption.DECIMAL,
+                                    ""))
+                    .within(List.of("lines")),
+            new Mapping.Field("lines.taxes", FieldType.NESTED).within(List.of("lines")),
+            new Mapping.Field("lines.taxes.rate", FieldType.LONG).within(List.of("lines", "lines.taxes"))));
 
     private static final int HANG_MILLIS = 20_000;
 
@@ -94,11 +119,13 @@ final class Victim implements AutoCloseable {
     }
 
     private void create(String index) {
-        String body = MAPPING.fields().stream()
+        String body = FLAT.fields().stream()
                 .map(field -> "\"%s\": {\"type\": \"%s\"}"
                         .formatted(field.name(), field.type().name().toLowerCase(Locale.ROOT)))
                 .collect(Collectors.joining(
-                        ",", "{\"settings\": {\"number_of_replicas\": 0}, \"mappings\": {\"properties\": {", "}}}"));
+                        ",",
+                        "{\"settings\": {\"number_of_replicas\": 0}, \"mappings\": {\"properties\": {" + NESTED,
+                        "}}}"));
         await().atMost(Duration.ofMinutes(2))
                 .until(
                         () -> request("PUT /" + index, body.getBytes(StandardCharsets.UTF_8)),

@@ -261,6 +261,7 @@ public record NumberedJoin(
     private static boolean isWhole(Pipeline.Scan scan, Facts facts) {
         return !(scan.extent().orElse(null) instanceof Pipeline.Rest)
                 && scan.spec().since().isEmpty()
+                && Column.nestingOf(scan.spec().columns()).isEmpty()
                 && scan.spec().mostTerms() <= facts.maxTerms(scan);
     }
 

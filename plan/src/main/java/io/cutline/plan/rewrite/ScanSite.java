@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * A scan within a plan, each of whose rows stems from exactly one row of the scan. So a join with that plan, by the scan's columns
  * alone, may as well be made with the scan.
  *
- * @param values for each column of the plan, the scan's column that it copies, or null
+ * @param values for each column of the plan, the scan's column that it copies, perhaps as a decimal, or null
  * @param rebuild as {@link #replacedBy}
  */
 record ScanSite(Plan.Scan scan, List<Expr> values, boolean isBelowJoin, UnaryOperator<Plan> rebuild) {
@@ -58,8 +58,7 @@ record ScanSite(Plan.Scan scan, List<Expr> values, boolean isBelowJoin, UnaryOpe
 
     private ScanSite under(Plan.Project project) {
         int width = project.input().types().size();
-        List<Expr> copied =
-                Lists.map(project.columns(), column -> column instanceof Ref ref ? values.get(ref.index()) : null);
+        List<Expr> copied = Lists.map(project.columns(), this::copiedBy);
         return under(copied, false, input -> {
             List<Expr> wider = Lists.concat(project.columns(), refs(input.types(), width));
             boolean onlyMoves = input instanceof Plan.Project inner
@@ -68,6 +67,11 @@ record ScanSite(Plan.Scan scan, List<Expr> values, boolean isBelowJoin, UnaryOpe
                     ? new Plan.Project(below, Lists.map(wider, value -> Exprs.substitute(value, moved)))
                     : new Plan.Project(input, wider);
         });
+    }
+
+    private Expr copiedBy(Expr value) {
+        Expr stored = Exprs.scaleOf(value).isPresent() ? ((Expr.Call) value).arg(0) : value;
+        return stored instanceof Ref ref && values.get(ref.index()) != null ? Exprs.substitute(value, values) : null;
     }
 
     private ScanSite leftOf(Plan.Join join) {

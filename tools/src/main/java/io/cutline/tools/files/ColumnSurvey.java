@@ -148,7 +148,7 @@ final class ColumnSurvey {
             case "boolean" -> CsvColumn.ofBooleans(name);
             case "date", "date_nanos" -> CsvColumn.ofDates(name, dates.spellings());
             default ->
-                NUMBER_TYPES.contains(type)
+                NUMBER_TYPES.contains(RemoteIndex.inMapping(type))
                         ? CsvColumn.ofNumbers(name, type, numbers.mark(usual, ofFile))
                         : CsvColumn.ofText(type);
         };

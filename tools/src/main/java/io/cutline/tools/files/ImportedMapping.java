@@ -28,6 +28,7 @@ final class ImportedMapping {
     /** The dotted names of fields and objects. */
     private final Set<String> mapped = new HashSet<>();
 
+    private final Set<String> nested = new HashSet<>();
     private final Set<String> arrays = ConcurrentHashMap.newKeySet();
 
     /**
@@ -54,6 +55,9 @@ final class ImportedMapping {
     private void addNames(String prefix, JsonNode object) {
         object.path("properties").forEachEntry((name, definition) -> {
             mapped.add(prefix + name);
+            if (definition.path("type").asText().equals("nested")) {
+                nested.add(prefix + name);
+            }
             addNames(prefix + name + ".", definition);
         });
     }
@@ -70,15 +74,23 @@ final class ImportedMapping {
 
     private void observeMembers(JsonParser json, String prefix) throws IOException {
         for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
-            JsonToken token = json.nextToken();
-            if (!token.isStructStart() || !mapped.contains(prefix + key)) {
-                json.skipChildren();
-            } else if (token == JsonToken.START_OBJECT) {
-                observeMembers(json, prefix + key + ".");
-            } else {
-                arrays.add(prefix + key);
-                json.skipChildren();
+            json.nextToken();
+            observeValue(json, prefix + key);
+        }
+    }
+
+    private void observeValue(JsonParser json, String path) throws IOException {
+        if (!json.currentToken().isStructStart() || !mapped.contains(path)) {
+            json.skipChildren();
+        } else if (json.hasToken(JsonToken.START_OBJECT)) {
+            observeMembers(json, path + ".");
+        } else if (nested.contains(path)) {
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                observeValue(json, path);
             }
+        } else {
+            arrays.add(path);
+            json.skipChildren();
         }
     }
 
@@ -121,10 +133,9 @@ final class ImportedMapping {
     private ObjectNode property(String path, JsonNode definition, boolean isArray) {
         String type = definition.path("type").asText("object");
         if (type.equals("nested")) {
-            note(path, "nested, so each of its fields is an array");
-        }
-        if (type.equals("object") || type.equals("nested")) {
-            return object(path, definition, isArray || type.equals("nested"));
+            return object(path, definition, false).put("type", type);
+        } else if (type.equals("object")) {
+            return object(path, definition, isArray);
         }
         ObjectNode field = field(path, definition);
         if (field == null) {

@@ -260,7 +260,9 @@ public final class LoadCommand implements Callable<Integer> {
     private DataFile.Index typesToReadBy(RemoteIndex.Description index) {
         Map<String, String> types = new LinkedHashMap<>(index.isDynamic() ? options.types : Map.of());
         types.putAll(index.types());
-        if (!types.entrySet().containsAll(options.types.entrySet())) {
+        if (!options.types.keySet().stream()
+                .allMatch(field -> RemoteIndex.inMapping(options.types.get(field))
+                        .equals(RemoteIndex.inMapping(types.getOrDefault(field, ""))))) {
             throw new IllegalStateException("--type differs from the mapping of " + name + ", which exists");
         }
         RemoteIndex.fieldsOf(index.mappings()).forEach((field, definition) -> {

@@ -21,11 +21,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBStruct;
 
 /** A Parquet file, streamed through DuckDB. A struct becomes an object, a list an array, and bytes become Base64. */
 final class ParquetRows implements Rows {
+    /** Of up to 18 digits, which a long holds. The group is its scale. */
+    private static final Pattern SHORT_DECIMAL = Pattern.compile("DECIMAL\\((?:\\d|1[0-8]), ?(\\d+)\\)");
+
     static final String MAGIC = "PAR1";
 
     private final Connection database;
@@ -56,6 +61,10 @@ final class ParquetRows implements Rows {
     }
 
     private static Optional<String> mappingType(String duckType) {
+        Matcher decimal = SHORT_DECIMAL.matcher(duckType);
+        if (decimal.matches()) {
+            return Optional.of(RemoteIndex.DECIMAL + decimal.group(1));
+        }
         return Optional.ofNullable(
                 switch (duckType.replaceFirst("^DECIMAL\\([0-9, ]*\\)$", "DOUBLE")) {
                     case "BOOLEAN" -> "boolean";

@@ -24,8 +24,17 @@ final class Proposal {
     private static final int PLACES_OF_MONEY = 4;
 
     private static final String UNMAPPED = "";
+    private static final String NESTED = "nested";
+
+    /** The kind of an array that holds nothing, and so fits a nested field. */
+    private static final String EMPTY = "[]";
+
+    // As far as a cluster takes nested fields.
+    private static final int MOST_ELEMENTS = 10_000;
+    private static final int MOST_DEPTH = 8;
+
     private static final Set<String> STRINGS = Set.of("date", "keyword", "text");
-    private static final Map<String, String> NARROWER = Map.of("double", "long", "text", "keyword");
+    private static final Map<String, String> NARROWER = Map.of("double", "long", "text", "keyword", NESTED, EMPTY);
 
     /** As text, these are in another order than what they stand for. */
     private static final Pattern MISORDERED =
@@ -81,6 +90,9 @@ final class Proposal {
                 String kind = typeOf(value);
                 if (line <= SAMPLE_LINES || kinds.contains(NARROWER.get(kind))) {
                     kinds.add(kind);
+                }
+                if (kind.equals(NESTED)) {
+                    value.forEach(element -> show(line, name + ".", element));
                 }
                 if (value.isTextual() && !declared.containsKey(name) && !withWords.contains(name)) {
                     showString(new Cell(line, name, value.asText()));
@@ -144,11 +156,20 @@ final class Proposal {
 
     private boolean canBeField(String name) {
         boolean alsoAnObject =
-                seen.keySet().stream().anyMatch(other -> other.startsWith(name + ".") || name.startsWith(other + "."));
+                !isNested(name) && seen.keySet().stream().anyMatch(other -> other.startsWith(name + "."));
+        List<String> around = seen.keySet().stream()
+                .filter(other -> name.startsWith(other + "."))
+                .toList();
         // An underscore begins the names of the hidden columns.
         return !alsoAnObject
+                && around.size() <= MOST_DEPTH
+                && around.stream().allMatch(outer -> isNested(outer) && !name.startsWith(outer + "._"))
                 && !name.startsWith("_")
                 && Arrays.stream(name.split("\\.", -1)).noneMatch(String::isBlank);
+    }
+
+    private boolean isNested(String name) {
+        return widest(seen.get(name)).equals(NESTED);
     }
 
     private String typeOfField(String name) {
@@ -160,7 +181,9 @@ final class Proposal {
     }
 
     private static String widest(Set<String> kinds) {
-        if (kinds.size() == 1) {
+        if (kinds.contains(EMPTY)) {
+            return kinds.equals(Set.of(EMPTY, NESTED)) ? NESTED : UNMAPPED;
+        } else if (kinds.size() == 1) {
             return kinds.iterator().next();
         } else if (kinds.equals(Set.of("long", "double"))) {
             return "double";
@@ -178,6 +201,10 @@ final class Proposal {
             return value.canConvertToLong() ? "long" : UNMAPPED;
         } else if (value.isNumber()) {
             return "double";
+        } else if (value.isArray()
+                && value.size() <= MOST_ELEMENTS
+                && value.valueStream().allMatch(each -> each.isObject() || each.isNull())) {
+            return value.valueStream().anyMatch(JsonNode::isObject) ? NESTED : EMPTY;
         }
         return value.isBoolean() ? "boolean" : UNMAPPED;
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
+import java.math.BigInteger;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -14,6 +15,9 @@ import java.util.Optional;
 record RemoteIndex(RestClient rest, String name) {
     private static final int BAD_REQUEST = 400;
     private static final int FORBIDDEN = 403;
+    /** With a number of decimal places after it, this stands for the {@code scaled_float} that keeps so many. */
+    static final String DECIMAL = "decimal:";
+
     private static final int NOT_FOUND = 404;
 
     /** @param types by dotted name, with the sub-fields */
@@ -64,15 +68,30 @@ record RemoteIndex(RestClient rest, String name) {
         return body.set("mappings", mapping(types));
     }
 
+    /** What a mapping calls a type. */
+    static String inMapping(String type) {
+        return type.matches(DECIMAL + "\\d\\d?") ? "scaled_float" : type;
+    }
+
     static ObjectNode mapping(Map<String, String> types) {
         ObjectNode mapping = Json.MAPPER.createObjectNode();
         ObjectNode properties = mapping.putObject("properties");
-        types.forEach((field, type) -> properties.putObject(field).put("type", type));
+        types.forEach((field, type) -> {
+            ObjectNode definition = properties.putObject(field).put("type", inMapping(type));
+            if (!inMapping(type).equals(type)) {
+                definition.put(
+                        "scaling_factor", BigInteger.TEN.pow(Integer.parseInt(type.substring(DECIMAL.length()))));
+            }
+        });
         return mapping;
     }
 
     void create(ObjectNode definition) {
         rest.put(path(), definition.toString()).require();
+    }
+
+    void delete() {
+        rest.delete(path()).require();
     }
 
     /** Whether an index of this name could be created with that mapping. */

@@ -8,9 +8,12 @@ import io.cutline.tools.util.ProgressBar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -104,11 +107,23 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private void restore(Manifest.Index index, BackupFolder folder, Router router, CutReader reader)
             throws IOException, SQLException {
-        remote(index).create(RemoteIndex.definition(index.settings(), Map.of()));
+        ObjectNode definition = RemoteIndex.definition(index.settings(), Map.of());
+        remote(index).create(definition);
         System.out.println("Restoring " + index.name() + ". If this stops, delete the index before you try again.");
         reader.requireSameOverHttp(index.name());
-        Sent sent = new Sent();
-        fill(index, folder, router, sent);
+        Optional<ObjectNode> nested = nestedFields(index);
+        Sent sent;
+        try {
+            sent = fill(index, folder, router, nested);
+        } catch (Refused refused) {
+            if (nested.isEmpty()) {
+                throw refused;
+            }
+            System.out.println("Starting again, with the nested fields mapped last, since " + refused.getMessage());
+            remote(index).delete();
+            remote(index).create(definition);
+            sent = fill(index, folder, router, Optional.empty());
+        }
         // Columns follow from sources and the mapping, so none is read, and every width is 0.
         Fingerprint found =
                 reader.read(Map.of(index.name(), List.of()), _ -> {}).get(index.name());
@@ -119,8 +134,15 @@ public final class RestoreCommand implements Callable<Integer> {
         System.out.printf("%s: %,d documents, equal to the backup%n", index.name(), found.documents());
     }
 
-    /** The mapping grows between files, so that no document meets a field that it does not fit. */
-    private void fill(Manifest.Index index, BackupFolder folder, Router router, Sent sent) throws IOException {
+    /**
+     * The mapping grows between files, so that no document meets a field that it does not fit.
+     *
+     * @param nested to map at once, or their values would stay in the sources. A backup does not say which documents fit these
+     */
+    private Sent fill(Manifest.Index index, BackupFolder folder, Router router, Optional<ObjectNode> nested)
+            throws IOException {
+        nested.ifPresent(remote(index)::putMapping);
+        Sent sent = new Sent();
         var bar = new ProgressBar(index.contents().documents());
         long done = 0;
         int mapped = 0;
@@ -139,11 +161,35 @@ public final class RestoreCommand implements Callable<Integer> {
             // Only now, since a document may be older than the rule for unmapped fields.
             remote(index).putMapping(index.mappings());
         }
+        return sent;
+    }
+
+    /** A mapping of only the nested fields and those in them, if there are any. */
+    private static Optional<ObjectNode> nestedFields(Manifest.Index index) {
+        ObjectNode mappings = Json.MAPPER.createObjectNode();
+        ObjectNode properties = mappings.putObject("properties");
+        List<String> prefixes = new ArrayList<>();
+        RemoteIndex.fieldsOf(Objects.requireNonNullElse(index.mappings(), mappings))
+                .forEach((name, definition) -> {
+                    if (definition.path("type").asText().equals("nested")) {
+                        prefixes.add(name + ".");
+                    }
+                    if (prefixes.stream().anyMatch((name + ".")::startsWith)) {
+                        properties.set(name, definition.deepCopy().without(List.of("properties", "dynamic")));
+                    }
+                });
+        return Optional.of(mappings).filter(_ -> !prefixes.isEmpty());
+    }
+
+    private static final class Refused extends IllegalStateException {
+        Refused(String message) {
+            super(message);
+        }
     }
 
     private static Importer importer(Manifest.Index index, Router router) {
         return new Importer(router, index.name(), Importer.OnClash.SKIP, bad -> {
-            throw new IllegalStateException("a document of " + index.name() + " was refused: " + bad.reason());
+            throw new Refused("a document of " + index.name() + " was refused: " + bad.reason());
         });
     }
 
