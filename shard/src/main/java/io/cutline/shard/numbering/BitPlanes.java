@@ -10,6 +10,8 @@ final class BitPlanes {
     /** A zone knows its lowest and highest code, which in a useful order settles nearly all of them. */
     private static final int ZONE_WORDS = 16;
 
+    static final int ZONE_SLOTS = ZONE_WORDS * Long.SIZE;
+
     /** With more ranges than this in a zone, its codes are looked up one by one. */
     private static final int MOST_RANGES = 24;
 
@@ -23,7 +25,7 @@ final class BitPlanes {
 
     BitPlanes(int slots, int codes) {
         // A bitmap of the slots has a word for the next one too.
-        int zones = slots / (ZONE_WORDS * Long.SIZE) + 1;
+        int zones = slots / ZONE_SLOTS + 1;
         width = widthFor(codes);
         planes = new long[zones * ZONE_WORDS * width];
         lowest = new int[zones];

@@ -14,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
 public interface Numberings {
     /** Whether a column can be a key, or be part of an order. */
     static boolean canNumber(Column column) {
+        if (column.isNested()) {
+            return false;
+        }
         return column.type().storage() != Type.Storage.OBJECT
                 || (column.type() == Type.TEXT && !column.fullText() && !column.equals(Column.SOURCE));
     }

@@ -13,6 +13,9 @@ record Shape(Map<Column, Use> uses) {
 
     private static final double BITS_PER_RUN = 24;
 
+    /** Runs that lie apart cost no more bytes than those that lie together, but several cache misses on each node that uses them. */
+    private static final double BITS_PER_ZONE = 48;
+
     /** Sorting fewer rows than this by one more column makes no runs. */
     private static final double LEAST_ROWS_TO_SORT = 8;
 
@@ -34,13 +37,13 @@ record Shape(Map<Column, Use> uses) {
     }
 
     /**
-     * About how large its set of numbers is in an order, if columns are even and independent. That also stands for what the set costs
-     * to use, since each run is a jump in memory.
+     * About what its set of numbers costs in an order, counted in bits sent, if columns are even and independent.
      */
     double bitsIn(List<Column> order, double rows, ToDoubleFunction<Column> distinct) {
         double cellRows = rows;
         double cells = 1;
         double runs = 1;
+        double zones = rows / BitPlanes.ZONE_SLOTS;
         int effective = 0;
         for (; effective < order.size() && cellRows >= LEAST_ROWS_TO_SORT; effective++) {
             double values = Math.min(cellRows, distinct.applyAsDouble(order.get(effective)));
@@ -50,6 +53,7 @@ record Shape(Map<Column, Use> uses) {
             }
             cells *= Math.max(1, values * shareOf(use, values));
             cellRows /= values;
+            zones = Math.min(zones, runs + cells * cellRows / BitPlanes.ZONE_SLOTS);
         }
         double keys = rows;
         double bitsPerKey = 0;
@@ -61,7 +65,7 @@ record Shape(Map<Column, Use> uses) {
                 bitsPerKey += Math.log(use.getValue() == Use.OUTPUT ? values : Math.E / share) / Math.log(2);
             }
         }
-        return Math.min(runs, keys) * BITS_PER_RUN + keys * bitsPerKey;
+        return Math.min(runs, keys) * BITS_PER_RUN + zones * BITS_PER_ZONE + keys * bitsPerKey;
     }
 
     private static double shareOf(Use use, double values) {

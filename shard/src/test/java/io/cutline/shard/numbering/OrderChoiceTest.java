@@ -31,8 +31,7 @@ class OrderChoiceTest {
     void valuesComeFirstThenOutputsAndRangesLast() {
         assertThat(among(Map.of(RECENT_IN_CITY, 1.0)).best()).endsWith(JOINED).contains(CITY, MAKE);
         assertThat(among(Map.of(RECENT_IN_CITY, 2.0, ACTIVE_OF_MAKE, 1.0)).best())
-                .endsWith(JOINED)
-                .contains(CITY, MAKE, ACTIVE);
+                .containsExactly(CITY, MAKE, ACTIVE, JOINED);
     }
 
     @Test

@@ -199,7 +199,7 @@ final class OriginBenchmark {
                 "after %d more minutes of writes: %d MB of heap; spelling takes %.0f CPU-ms a shard%n",
                 minutes, (long) scaled(store.numberings().bytes()) >> 20, spelling / 1e6 / shards.size());
         for (Kind kind : Kind.values()) {
-            IntStream.range(0, 500).forEach(_ -> select(query(kind, random.nextDouble())));
+            IntStream.range(0, 4000 / shards.size()).forEach(_ -> select(query(kind, random.nextDouble())));
         }
         List.of(Kind.values()).forEach(this::measure);
         measureFetch("test 16,500 numbers", 16_500, query(Kind.THREEWAY, 0.5).spec());
