@@ -6,6 +6,7 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.MetadataBlob;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,9 +37,6 @@ final class Assembler {
 
     /** Clocks are probed at each tick, and a round starts at every second one. */
     static final Duration TICK = Duration.ofMillis(50);
-
-    /** Time for several probes after the instant, and for healthy followers to apply what the cut will hold. */
-    private static final long ASK_AFTER_NANOS = Duration.ofMillis(200).toNanos();
 
     /**
      * How long cuts wait for a silent group before they leave its index out. An election takes less. A connection that has
@@ -127,7 +125,9 @@ final class Assembler {
                 nodes,
                 new CutCalls.Troubles(
                         silentGroups(state, now), lostEpochs(state), new LinkedHashSet<>(unprovenGroups)));
-        while (!unasked.isEmpty() && now - unasked.getFirst().instant() >= ASK_AFTER_NANOS) {
+        while (!unasked.isEmpty()
+                && now - unasked.getFirst().instant()
+                        >= Timings.of(state).askAfter().toNanos()) {
             ask(nodes, unasked.removeFirst());
         }
         publishNewest();

@@ -46,6 +46,10 @@ public record Cut(
 
     /** For each shard of one index, the last sequence number included, or -1 for none. */
     public record Numbers(int epoch, long[] seqNos) {
+        boolean isNoLaterThan(Numbers other) {
+            return epoch == other.epoch && Arrays.equals(older(other).seqNos, seqNos);
+        }
+
         /** Only the later epoch can still be read. */
         private Numbers older(Numbers other) {
             if (epoch != other.epoch) {

@@ -83,5 +83,15 @@ final class CutCalls {
             String purpose,
             Map<UUID, Cut.Numbers> indices,
             int hops,
-            @Added(tag = 0, skippable = true) List<Long> cutIds) {}
+            @Added(tag = 0, skippable = true) List<Long> cutIds) {
+        /** Whether this keeps all that the other would, on as many nodes. */
+        boolean covers(Retain other) {
+            return purpose.equals(other.purpose)
+                    && hops >= other.hops
+                    && cutIds.containsAll(other.cutIds)
+                    && other.indices.entrySet().stream()
+                            .allMatch(index -> indices.containsKey(index.getKey())
+                                    && indices.get(index.getKey()).isNoLaterThan(index.getValue()));
+        }
+    }
 }

@@ -7,7 +7,9 @@ import io.cutline.net.relay.Grid;
 import io.cutline.net.relay.Tree;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,10 +33,20 @@ final class CutRetention {
     static final Duration RENEW_EVERY = Duration.ofSeconds(1);
 
     private static final Duration LEASE_FROM_AGE = Duration.ofSeconds(3);
+
+    /** Among small nodes, so that no failover or short export has them all call their neighbours. */
+    private static final Duration LEASE_SPARINGLY_FROM_AGE = Duration.ofSeconds(10);
+
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
 
     /** What is passed on replaces what was before, so a renewal that is merely late must not drop out of it. */
     private static final long PASS_ON_FOR_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /**
+     * Among small nodes, neighbours are told again what they know already only this often. Otherwise one long export would have every node
+     * call each of its neighbours several times a second.
+     */
+    private static final long REPEAT_AFTER_NANOS = Duration.ofSeconds(6).toNanos();
 
     private record Heard(CutCalls.Retain retain, long atNanos) {}
 
@@ -46,6 +58,9 @@ final class CutRetention {
     private final Tree tree;
     private final RecentCuts recent;
     private final Map<String, Heard> heard = new HashMap<>();
+
+    /** Among small nodes, what the neighbours have lately been told. */
+    private final List<Heard> told = new ArrayList<>();
 
     CutRetention(
             Transport transport,
@@ -72,13 +87,14 @@ final class CutRetention {
         history.need(oldestNumbers(onOffer.stream()));
         recent.need(idsOf(onOffer));
         List<DatedCut> held = Stream.concat(board.inUse().stream(), recent.step().stream())
-                .filter(this::isOld)
+                .filter(dated -> isOlder(dated, isSparing() ? LEASE_SPARINGLY_FROM_AGE : LEASE_FROM_AGE))
                 .sorted(Comparator.comparingLong(dated -> dated.cut().id()))
                 .toList();
         hold("queries", oldestNumbers(held.stream()), idsOf(held));
         history.step(outOfTouch(onOffer));
-        heard.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() > PASS_ON_FOR_NANOS);
-        Map<Integer, Map<UUID, Cut.Numbers>> byHops = new TreeMap<>();
+        long passOnNanos = PASS_ON_FOR_NANOS + (isSparing() ? REPEAT_AFTER_NANOS : 0);
+        heard.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() > passOnNanos);
+        Map<Integer, Map<UUID, Cut.Numbers>> byHops = new TreeMap<>(Comparator.reverseOrder());
         heard.values()
                 .forEach(old ->
                         byHops.merge(old.retain().hops() - 1, old.retain().indices(), Cut::older));
@@ -114,7 +130,18 @@ final class CutRetention {
         return new Grid(catalog.state().nodes().keySet(), tree);
     }
 
+    private boolean isSparing() {
+        return Timings.of(catalog.state()).areSparing();
+    }
+
     private void tell(Grid grid, CutCalls.Retain retain) {
+        told.removeIf(old -> scheduler.nanoTime() - old.atNanos() >= REPEAT_AFTER_NANOS);
+        if (told.stream().anyMatch(old -> old.retain().covers(retain))) {
+            return;
+        }
+        if (isSparing()) {
+            told.add(new Heard(retain, scheduler.nanoTime()));
+        }
         grid.neighbours(transport.self()).forEach(node -> transport.call(node, CutCalls.RETAIN, retain, CALL_TIMEOUT));
     }
 
@@ -133,14 +160,14 @@ final class CutRetention {
                 .filter(node -> !node.up())
                 .map(NodeInfo::name)
                 .collect(Collectors.toCollection(HashSet::new));
-        if (!onOffer.isEmpty() && isOld(onOffer.getLast())) {
+        if (!onOffer.isEmpty() && isOlder(onOffer.getLast(), LEASE_FROM_AGE)) {
             away.add(transport.self());
         }
         return away;
     }
 
-    private boolean isOld(DatedCut dated) {
-        return dated.ageAt(scheduler.nanoTime()).compareTo(LEASE_FROM_AGE) > 0;
+    private boolean isOlder(DatedCut dated, Duration age) {
+        return dated.ageAt(scheduler.nanoTime()).compareTo(age) > 0;
     }
 
     private static Map<UUID, Cut.Numbers> oldestNumbers(Stream<DatedCut> oldestFirst) {

@@ -14,6 +14,7 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.MetadataBlob;
 import io.cutline.net.state.OtherClocks;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -121,7 +122,7 @@ public final class CutService implements Cuts {
 
         arrivals.serve();
         recent.serve();
-        scheduler.repeat(Assembler.TICK, this::tick);
+        scheduler.repeat(() -> Timings.of(catalog.state()).beat(), this::tick);
         scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
         scheduler.repeat(CheckedShards.REVIEW_EVERY, checkedShards::review);
     }

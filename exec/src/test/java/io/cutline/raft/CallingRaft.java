@@ -30,7 +30,7 @@ import java.util.random.RandomGenerator;
  */
 public final class CallingRaft implements RaftHost {
     private static final RaftSettings SETTINGS = RaftSettings.DEFAULT;
-    private static final Duration COMMIT_LINGER = Duration.ofMillis(50);
+
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
     private static final int MOST_ENTRIES = 500;
 
@@ -66,6 +66,7 @@ public final class CallingRaft implements RaftHost {
         termChecks = new TermChecks(
                 health.transport(),
                 node,
+                health::timings,
                 (group, _) ->
                         members.containsKey(group) ? OptionalLong.of(disks.get(group).term) : OptionalLong.empty());
         node.serve(
@@ -296,7 +297,7 @@ public final class CallingRaft implements RaftHost {
                 if (next < disk.log.size()) {
                     send();
                 } else {
-                    Duration pause = applied > toldCommit ? COMMIT_LINGER : SETTINGS.heartbeat();
+                    Duration pause = applied > toldCommit ? health.timings().commitLinger() : SETTINGS.heartbeat();
                     timer = node.schedule(pause.minusNanos(node.nanoTime() - sentNanos), this::send);
                 }
             }

@@ -99,6 +99,7 @@ final class RatisReplica implements RaftReplica, LogView {
                 group,
                 transport,
                 host.settings(),
+                host.health()::timings,
                 host.throttle(),
                 host.logCaches(),
                 log,

@@ -36,8 +36,7 @@ import org.slf4j.LoggerFactory;
 final class Replicator extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
-    /** How long news of a commit waits for an entry to travel with. Cuts lag by several times as much. */
-    private static final long COMMIT_LINGER_MILLIS = 50;
+    private static final long LEARNER_POLL_MILLIS = 50;
 
     /** How often a follower that has enough to apply is asked how far it has come. */
     private static final long BACKLOG_POLL_MILLIS = 20;
@@ -181,7 +180,7 @@ final class Replicator extends LogAppenderBase {
     /** Ratis signals a new entry, but not the end of a limit, and tells a learner's replicator nothing. */
     private long millisUntilNextLook(long next) {
         if (feedsLearner()) {
-            return COMMIT_LINGER_MILLIS;
+            return LEARNER_POLL_MILLIS;
         }
         return next < getRaftLog().getNextIndex() ? 1 : Long.MAX_VALUE;
     }
@@ -194,9 +193,10 @@ final class Replicator extends LogAppenderBase {
 
     private long millisUntilHeartbeat() {
         boolean stateUpdate = getRaftLog().getLastCommittedIndex() > toldCommit;
+        long heartbeat = wiring.settings().heartbeat().toMillis();
         long pause = stateUpdate
-                ? COMMIT_LINGER_MILLIS
-                : wiring.settings().heartbeat().toMillis();
+                ? Math.min(heartbeat, wiring.timings().get().commitLinger().toMillis())
+                : heartbeat;
         return pause - follower.getLastRpcSendTime().elapsedTimeMs();
     }
 

@@ -4,10 +4,14 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
+import io.cutline.net.state.Timings;
 import io.cutline.raft.recovery.Incumbents;
 import io.cutline.raft.recovery.Voters;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Asks a quorum whether a later term has begun. All that a node asks at about one moment goes in one message a peer.
@@ -35,12 +41,29 @@ final class TermChecks {
     static final Rpc<Question, Terms> TERMS = Rpc.of("raft.terms", Rpc.Lane.CONTROL, Question.class, Terms.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    /** Among small nodes a bare quorum is asked, and the other voters only if that has not agreed by this time. */
+    private static final Duration ASK_OTHERS_AFTER = Duration.ofMillis(30);
+
     private final Transport transport;
     private final Scheduler scheduler;
+    private final Supplier<Timings> timings;
+
+    /** How long each peer took over its last answer. */
+    private final Map<String, Long> tookNanos = new ConcurrentHashMap<>();
+
     private List<Check> waiting = new ArrayList<>();
 
-    /** @param trustedTerm the term of this node's replica of a group, if it has one and that is trusted under the nonce */
     TermChecks(Transport transport, Scheduler scheduler, BiFunction<UUID, Optional<Long>, OptionalLong> trustedTerm) {
+        this(transport, scheduler, () -> Timings.DEFAULT, trustedTerm);
+    }
+
+    /** @param trustedTerm the term of this node's replica of a group, if it has one and that is trusted under the nonce */
+    TermChecks(
+            Transport transport,
+            Scheduler scheduler,
+            Supplier<Timings> timings,
+            BiFunction<UUID, Optional<Long>, OptionalLong> trustedTerm) {
+        this.timings = timings;
         this.transport = transport;
         this.scheduler = scheduler;
         transport.serve(TERMS, (_, question) -> {
@@ -79,14 +102,40 @@ final class TermChecks {
     }
 
     private void send() {
+        List<Check> checks = takeWaiting();
+        Runnable askAll = () -> send(checks, check -> check.voters.all());
+        if (!timings.get().areSparing()) {
+            askAll.run();
+            return;
+        }
+        send(checks, this::quickestQuorum);
+        Scheduler.Timer others = scheduler.schedule(ASK_OTHERS_AFTER, askAll);
+        CompletableFuture.allOf(checks.stream().map(check -> check.result).toArray(CompletableFuture<?>[]::new))
+                .thenRun(others::cancel);
+    }
+
+    private void send(List<Check> checks, Function<Check, List<String>> whom) {
         Map<String, List<Check>> byPeer = new TreeMap<>();
-        for (Check check : takeWaiting()) {
-            for (String voter : check.voters.all()) {
-                byPeer.computeIfAbsent(voter, _ -> new ArrayList<>()).add(check);
+        for (Check check : checks) {
+            for (String voter : whom.apply(check)) {
+                if (!check.result.isDone() && check.asked.add(voter)) {
+                    byPeer.computeIfAbsent(voter, _ -> new ArrayList<>()).add(check);
+                }
             }
         }
         byPeer.remove(transport.self());
         byPeer.forEach(this::ask);
+    }
+
+    private List<String> quickestQuorum(Check check) {
+        List<String> quorum = new ArrayList<>(List.of(transport.self()));
+        List<String> others = new ArrayList<>(check.voters.all());
+        others.remove(transport.self());
+        while (!others.isEmpty() && !check.voters.isQuorum(quorum)) {
+            quorum.add(Collections.min(others, Comparator.comparing(peer -> tookNanos.getOrDefault(peer, 0L))));
+            others.remove(quorum.getLast());
+        }
+        return quorum;
     }
 
     private void ask(String peer, List<Check> checks) {
@@ -94,8 +143,12 @@ final class TermChecks {
         checks.forEach(check -> check.incumbents.of(peer).ifPresent(nonce -> incumbents.put(check.group, nonce)));
         Question question = new Question(
                 checks.stream().map(check -> check.group).distinct().toList(), incumbents);
+        long sentNanos = scheduler.nanoTime();
         transport.call(peer, TERMS, question, TIMEOUT).whenComplete((reply, failure) -> {
             Map<UUID, Long> terms = failure == null ? reply.terms() : Map.of();
+            tookNanos.put(
+                    peer,
+                    terms.size() == question.groups().size() ? scheduler.nanoTime() - sentNanos : TIMEOUT.toNanos());
             for (Check check : checks) {
                 check.answer(peer, terms.getOrDefault(check.group, Long.MAX_VALUE) <= check.term);
             }
@@ -108,6 +161,10 @@ final class TermChecks {
         final Voters voters;
         final Incumbents incumbents;
         final CompletableFuture<Boolean> result = new CompletableFuture<>();
+
+        /** Only for the scheduler's thread. */
+        final Set<String> asked = new HashSet<>();
+
         private final Set<String> agreed = ConcurrentHashMap.newKeySet();
         private final Set<String> possible = ConcurrentHashMap.newKeySet();
 

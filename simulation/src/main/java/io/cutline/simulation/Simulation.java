@@ -2,10 +2,13 @@ package io.cutline.simulation;
 
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -55,6 +58,9 @@ public final class Simulation {
     private static final int MANY = 1000;
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
+    /** Those that were due when they were made, in order. Most are, and they need no sorting. */
+    private final Deque<Event> immediate = new ArrayDeque<>();
+
     private final Map<String, SimNode> nodes = new HashMap<>();
     private final Map<String, Long> callsByName = new TreeMap<>();
     private final RandomGenerator random;
@@ -76,9 +82,13 @@ public final class Simulation {
         return network;
     }
 
-    /** How many calls of each kind all nodes have made since this was last asked. */
+    /** How many calls of each kind all nodes have made since the counts were last taken. */
+    public Map<String, Long> callCounts() {
+        return new TreeMap<>(callsByName);
+    }
+
     public Map<String, Long> takeCallCounts() {
-        Map<String, Long> counts = new TreeMap<>(callsByName);
+        Map<String, Long> counts = callCounts();
         callsByName.clear();
         return counts;
     }
@@ -113,7 +123,7 @@ public final class Simulation {
 
     Scheduler.Timer afterNanos(long delayNanos, Runnable task) {
         Event event = new Event(nowNanos + Math.max(delayNanos, 0), task);
-        events.add(event);
+        (delayNanos > 0 ? events : immediate).add(event);
         return event;
     }
 
@@ -125,11 +135,15 @@ public final class Simulation {
     public boolean runUntil(BooleanSupplier condition, Duration limit) {
         long endNanos = nowNanos + limit.toNanos();
         while (!condition.getAsBoolean()) {
-            if (events.isEmpty() || events.peek().atNanos > endNanos) {
+            Queue<Event> first =
+                    immediate.isEmpty() || (!events.isEmpty() && events.peek().compareTo(immediate.peek()) < 0)
+                            ? events
+                            : immediate;
+            if (first.isEmpty() || first.peek().atNanos > endNanos) {
                 nowNanos = endNanos;
                 return false;
             }
-            Event next = events.remove();
+            Event next = first.remove();
             nowNanos = next.atNanos;
             next.run();
         }

@@ -6,13 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Group commit: what arrives while a batch is under way leaves together, as the next batch. So a lone writer never waits, and
  * many writers share the cost of a call or a log entry. Thread-safe.
  *
  * <p>A batch leaves when the one before it has been answered, when that one has been under way for {@code mostWait}, or when it
- * is full. A slow batch therefore holds up the next only briefly, and several may be under way at once.
+ * is full. A slow batch therefore holds up the next only briefly, and several may be under way at once. Once writers are seen to
+ * overlap, batches that are not full are also kept {@code spacing} apart.
  */
 final class Batcher<T, R> {
     /** Beyond this, sharing saves nothing that matters. An item is never divided, so a batch may be larger by one item. */
@@ -20,6 +22,7 @@ final class Batcher<T, R> {
 
     private final Scheduler scheduler;
     private final Duration mostWait;
+    private final Supplier<Duration> spacing;
     private final Function<List<T>, CompletableFuture<List<R>>> sender;
     private Batch open = new Batch();
 
@@ -30,12 +33,26 @@ final class Batcher<T, R> {
         final List<T> items = new ArrayList<>();
         final CompletableFuture<List<R>> results = new CompletableFuture<>();
         long bytes;
+        boolean followedAnother;
         long leftNanos;
+
+        /** How long the next batch waits for this one, at most. The answer shortens it. */
+        long holdsNanos;
+
         Scheduler.Timer timer = () -> {};
     }
 
-    /** @param sender gives one result for each item, in order. It runs on any thread, and must not block */
     Batcher(Scheduler scheduler, Duration mostWait, Function<List<T>, CompletableFuture<List<R>>> sender) {
+        this(scheduler, mostWait, () -> Duration.ZERO, sender);
+    }
+
+    /** @param sender gives one result for each item, in order. It runs on any thread, and must not block */
+    Batcher(
+            Scheduler scheduler,
+            Duration mostWait,
+            Supplier<Duration> spacing,
+            Function<List<T>, CompletableFuture<List<R>>> sender) {
+        this.spacing = spacing;
         this.scheduler = scheduler;
         this.mostWait = mostWait;
         this.sender = sender;
@@ -51,11 +68,12 @@ final class Batcher<T, R> {
             place = batch.items.size();
             batch.items.add(item);
             batch.bytes += bytes;
-            long waitNanos = awaited == null ? 0 : awaited.leftNanos + mostWait.toNanos() - scheduler.nanoTime();
+            long waitNanos = awaited == null ? 0 : awaited.leftNanos + awaited.holdsNanos - scheduler.nanoTime();
             leaves = waitNanos <= 0 || batch.bytes >= FULL_BYTES;
             if (leaves) {
                 close();
             } else if (place == 0) {
+                batch.followedAnother = true;
                 batch.timer = scheduler.schedule(Duration.ofNanos(waitNanos), () -> sendIfOpen(batch));
             }
         }
@@ -80,6 +98,7 @@ final class Batcher<T, R> {
         assert Thread.holdsLock(this) && !open.items.isEmpty();
         open.timer.cancel();
         open.leftNanos = scheduler.nanoTime();
+        open.holdsNanos = Math.max(mostWait.toNanos(), spacing.get().toNanos());
         awaited = open;
         open = new Batch();
     }
@@ -101,8 +120,16 @@ final class Batcher<T, R> {
             if (!batch.equals(awaited)) {
                 return;
             }
-            awaited = null;
+            batch.holdsNanos = spacing.get().toNanos();
+            long waitNanos = batch.leftNanos + batch.holdsNanos - scheduler.nanoTime();
             if (open.items.isEmpty()) {
+                awaited = waitNanos > 0 && batch.followedAnother ? batch : null;
+                return;
+            }
+            if (waitNanos > 0) {
+                Batch waiting = open;
+                waiting.timer.cancel();
+                waiting.timer = scheduler.schedule(Duration.ofNanos(waitNanos), () -> sendIfOpen(waiting));
                 return;
             }
             next = open;

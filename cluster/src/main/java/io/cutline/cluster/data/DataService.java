@@ -12,6 +12,7 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.OtherClocks;
+import io.cutline.net.state.Timings;
 import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.RaftHost;
 import io.cutline.raft.RaftReplica;
@@ -105,7 +106,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     public GroupReplica open(IndexInfo index, GroupInfo group, Path folder, Consumer<Throwable> onFailure)
             throws IOException {
         Consumer<Throwable> failed = cause -> onFailure.accept(asReplicaFailure(cause));
-        Timeline timeline = new Timeline(holds);
+        Timeline timeline = new Timeline(holds, () -> Timings.of(catalog.state()));
         GroupMachine machine = new GroupMachine(folder, group, opener(index, group, failed), timeline, memory);
         try {
             RaftReplica raft =

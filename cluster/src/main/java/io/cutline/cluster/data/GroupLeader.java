@@ -68,7 +68,11 @@ final class GroupLeader {
     }
 
     private Batcher<Operation.Apply, Reply> entriesOf(long term) {
-        return new Batcher<>(scheduler, MOST_WAIT_FOR_ENTRY, applies -> append(term, applies));
+        return new Batcher<>(
+                scheduler,
+                MOST_WAIT_FOR_ENTRY,
+                () -> timeline.timings().entrySpacing(),
+                applies -> append(term, applies));
     }
 
     boolean isShortOfSpace() {

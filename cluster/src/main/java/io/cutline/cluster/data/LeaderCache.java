@@ -5,6 +5,7 @@ import io.cutline.net.health.Peer;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Relays;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +28,12 @@ final class LeaderCache {
     /** Less than it takes to elect another leader. */
     private static final long QUIET_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
+    private static final Duration OVERLOADED_GAP = Duration.ofMillis(200);
+
+    /** No more than this many are likely to hang at once. */
+    private static final int FEW_NODES = 6;
+
     /** A node that said that it led in this term, and had applied the log this far. */
     record Leader(String node, long term, long appliedIndex) {}
 
@@ -37,8 +44,7 @@ final class LeaderCache {
     private final Map<UUID, Long> nextPollNanos = new HashMap<>();
 
     private final Checks ofQuietLeaders = new Checks(Duration.ofMillis(20));
-    /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
-    private final Checks ofAnsweringLeaders = new Checks(Duration.ofMillis(200));
+    private final Checks ofAnsweringLeaders = new Checks(OVERLOADED_GAP);
 
     LeaderCache(Relays relays, Scheduler scheduler, PeerHealth health) {
         this.health = health;
@@ -50,7 +56,18 @@ final class LeaderCache {
         return Optional.ofNullable(known.get(group));
     }
 
-    void heard(UUID group, Leader leader) {
+    Timings timings() {
+        return health.timings();
+    }
+
+    /** Notes a reply to a write or a read. Whatever else waits for that leader has no reason to look for another. */
+    void answered(UUID group, Leader leader) {
+        heard(group, leader);
+        ofQuietLeaders.waiting.remove(group);
+        ofAnsweringLeaders.waiting.remove(group);
+    }
+
+    private void heard(UUID group, Leader leader) {
         known.merge(group, leader, (old, _) -> leader.term() >= old.term() ? leader : old);
     }
 
@@ -62,21 +79,23 @@ final class LeaderCache {
     void check(GroupInfo group, Leader leader) {
         Peer peer = health.peer(leader.node());
         boolean answering = peer.nanosSinceHeard() < QUIET_NANOS && !peer.isSuspect();
-        (answering ? ofAnsweringLeaders : ofQuietLeaders).add(group);
+        (answering ? ofAnsweringLeaders : ofQuietLeaders).add(new Check(group, leader.node()));
     }
+
+    private record Check(GroupInfo group, String leader) {}
 
     /** Groups that take turns to be polled. */
     private final class Checks {
         private final Duration gap;
-        private final SequencedMap<UUID, GroupInfo> waiting = new LinkedHashMap<>();
+        private final SequencedMap<UUID, Check> waiting = new LinkedHashMap<>();
         private boolean running;
 
         Checks(Duration gap) {
             this.gap = gap;
         }
 
-        void add(GroupInfo group) {
-            waiting.put(group.id(), group);
+        void add(Check check) {
+            waiting.put(check.group().id(), check);
             if (!running) {
                 next();
             }
@@ -85,9 +104,20 @@ final class LeaderCache {
         private void next() {
             running = !waiting.isEmpty();
             if (running) {
-                scheduler.schedule(gap, this::next);
-                poll(waiting.pollFirstEntry().getValue());
+                scheduler.schedule(areManyNodesLate() ? OVERLOADED_GAP : gap, this::next);
+                poll(waiting.pollFirstEntry().getValue().group());
             }
+        }
+
+        /** A leader that is reached through a relay is never heard directly, so it seems quiet when it is only slow. */
+        private boolean areManyNodesLate() {
+            return timings().areSparing()
+                    && waiting.values().stream()
+                            .map(Check::leader)
+                            .distinct()
+                            .skip(FEW_NODES)
+                            .findAny()
+                            .isPresent();
         }
     }
 
@@ -102,7 +132,9 @@ final class LeaderCache {
             relays.call(node, GroupCalls.STATUS, group.id(), POLL_TIMEOUT)
                     .thenAcceptAsync(
                             reply -> {
-                                nextPollNanos.put(group.id(), now + POLL_GAP_NANOS);
+                                nextPollNanos.put(
+                                        group.id(),
+                                        now + (timings().areSparing() ? UNANSWERED_GAP_NANOS : POLL_GAP_NANOS));
                                 if (reply instanceof GroupCalls.Leading.Yes(long term, long appliedIndex)) {
                                     heard(group.id(), new Leader(node, term, appliedIndex));
                                 }

@@ -29,6 +29,9 @@ final class LeaderCall {
     /** How often to look for a new leader while the old one, which may be paused or cut off, has not answered. */
     private static final Duration WATCH_EVERY = Duration.ofMillis(200);
 
+    /** Among small nodes a write takes longer, and each poll costs more. */
+    private static final Duration WATCH_SPARINGLY_EVERY = Duration.ofMillis(500);
+
     /** What all calls from one node share. */
     record Context(Relays relays, Scheduler scheduler, Catalog catalog, LeaderCache leaders) {}
 
@@ -109,7 +112,8 @@ final class LeaderCall {
     }
 
     private void watch(Leader leader, CompletableFuture<Reply> call) {
-        Scheduler.Timer timer = context.scheduler().schedule(WATCH_EVERY, () -> {
+        Duration pause = context.leaders().timings().areSparing() ? WATCH_SPARINGLY_EVERY : WATCH_EVERY;
+        Scheduler.Timer timer = context.scheduler().schedule(pause, () -> {
             if (context.leaders()
                     .of(group.id())
                     .filter(newest -> newest.term() > leader.term())
@@ -126,7 +130,7 @@ final class LeaderCall {
     private void onReply(Leader leader, Reply reply) {
         switch (reply) {
             case Reply.Done(GroupCalls.Result value, long appliedIndex) -> {
-                context.leaders().heard(group.id(), new Leader(leader.node(), leader.term(), appliedIndex));
+                context.leaders().answered(group.id(), new Leader(leader.node(), leader.term(), appliedIndex));
                 result.complete(value);
             }
             case Reply.NotLeader _ -> {

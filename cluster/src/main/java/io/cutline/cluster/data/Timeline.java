@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Added;
+import io.cutline.net.state.Timings;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine;
@@ -10,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * When one replica of a group committed each sequence number, and when it first gave that write away, by its own clock.
@@ -19,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
  * hold's length, since {@link #committedAt} refuses where it was too short.
  */
 public final class Timeline {
-    private static final long MIN_HOLD_NANOS = Duration.ofMillis(10).toNanos();
 
     /**
      * The most that a wide bracket can cost a write, unless the group's own round trips are long too, or the brackets stay
@@ -79,13 +80,24 @@ public final class Timeline {
     private final Deque<Note> notes = new ArrayDeque<>();
     private Lineage lineage = Lineage.unknownThrough(Machine.Position.NONE);
     private final BracketWidths widths = new BracketWidths();
-    private long holdNanos = MIN_HOLD_NANOS;
+    private final Supplier<Timings> timings;
+    private long holdNanos;
     private long quorumRoundTripNanos;
     private long ledTerm = -1;
     private long ledSinceNanos;
 
     public Timeline(Scheduler scheduler) {
+        this(scheduler, () -> Timings.DEFAULT);
+    }
+
+    public Timeline(Scheduler scheduler, Supplier<Timings> timings) {
         this.scheduler = scheduler;
+        this.timings = timings;
+        holdNanos = timings.get().leastHold().toNanos();
+    }
+
+    Timings timings() {
+        return timings.get();
     }
 
     /** Notes each shard's newest number, before anything may reveal it. */
@@ -168,7 +180,8 @@ public final class Timeline {
 
     private void setHold(long nanos) {
         long distanceNanos = Math.max(ROUND_TRIPS_ABOVE_CAP * quorumRoundTripNanos, widths.lastingNanos());
-        holdNanos = Math.clamp(nanos, MIN_HOLD_NANOS, Math.min(HOLD_CAP_NANOS + distanceNanos, MAX_HOLD_NANOS));
+        holdNanos = Math.clamp(
+                nanos, timings().leastHold().toNanos(), Math.min(HOLD_CAP_NANOS + distanceNanos, MAX_HOLD_NANOS));
     }
 
     private synchronized Optional<Vouched> lookBack(long term, long early, long late) {
@@ -180,6 +193,10 @@ public final class Timeline {
         }
         if (early <= ledSinceNanos || late >= now) {
             return Optional.empty();
+        }
+        if (late - early >= holdNanos && timings().areSparing()) {
+            // Were each of hundreds of groups to wait for a refusal of its own, no cut would be whole for seconds.
+            setHold(Math.min(2 * (late - early), 4 * holdNanos));
         }
         for (Note note : notes.reversed()) {
             if (note.committedNanos < early) {

@@ -8,7 +8,9 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.Timings;
 import io.cutline.net.transport.NettyTransport;
 import java.io.IOException;
 import java.time.Duration;
@@ -55,6 +57,7 @@ public final class Discovery implements AutoCloseable {
     private static final int MAX_STRIDE = 5;
 
     private static final int MANY = 40;
+    private static final int GREETINGS_PER_ROUND = 20;
 
     private final NodeInfo self;
     private final List<String> seeds;
@@ -135,7 +138,7 @@ public final class Discovery implements AutoCloseable {
         thread.repeat(PAUSE, () -> {
             boolean following =
                     leader.get().filter(node -> !node.equals(self.name())).isPresent();
-            if (!refused.isDone() && (following || roundsAdrift % stride() == stride() - 1)) {
+            if (!refused.isDone() && (following || isItsTurn())) {
                 if (!following && mayBeOneOfMany()) {
                     greetOne();
                 } else {
@@ -174,11 +177,18 @@ public final class Discovery implements AutoCloseable {
                 });
     }
 
+    private boolean isItsTurn() {
+        int stride = stride();
+        return roundsAdrift % stride == (stride > MAX_STRIDE ? IndexInfo.shardOf(self.name(), stride) : stride - 1);
+    }
+
     /** Voters greet in every round. The rest do so less often if they are many, or may be, as all of them greet the same few. */
     private int stride() {
 
         int crowd = lastState.version() > 0 ? lastState.nodes().size() / MANY : roundsAdrift / 10;
-        return votes() ? 1 : Math.min(1 + crowd, MAX_STRIDE);
+        // Among hundreds, enough greet in each round anyway, and small voters could not bear more.
+        int amongSmall = Timings.of(lastState).areSparing() ? lastState.nodes().size() / GREETINGS_PER_ROUND : 0;
+        return votes() ? 1 : Math.max(amongSmall, Math.min(1 + crowd, MAX_STRIDE));
     }
 
     private boolean votes() {

@@ -19,7 +19,11 @@ final class Continuity {
         this.term = term;
         this.keeper = keeper;
         MembershipTimeouts pace = MembershipTimeouts.of(replica.state());
-        listenUntilNanos = nowNanos + pace.down().plus(pace.silent()).toNanos();
+        listenUntilNanos = nowNanos
+                + pace.down()
+                        .plus(pace.silent())
+                        .plus(pace.longestWaitForTurn())
+                        .toNanos();
         // An override has just asked every node in reach.
         listening =
                 isRecorded(replica.state(), keeper) && replica.doubtfulGroups().beganIn(term, nowNanos);

@@ -37,8 +37,7 @@ final class Heartbeats {
                 .or(() -> Optional.ofNullable(state.nodes().get(node.name()))
                         .filter(NodeInfo::up)
                         .map(listed -> new Beat(listed, 0, 0, false, electedNanos)))
-                .filter(beat -> nowNanos - beat.atNanos()
-                        < MembershipTimeouts.of(state).down().toNanos())
+                .filter(beat -> nowNanos - beat.atNanos() < patienceNanos(beat.node(), MembershipTimeouts.of(state)))
                 .map(beat -> beat.node().transport())
                 .filter(address -> !address.equals(node.transport()));
     }
@@ -64,10 +63,11 @@ final class Heartbeats {
 
     /** The nodes that the state lacks, or is wrong about, as they should be. */
     List<NodeInfo> corrections(ClusterState state, long nowNanos) {
-        long downNanos = MembershipTimeouts.of(state).down().toNanos();
-        long silentNanos = MembershipTimeouts.of(state).silent().toNanos();
+        MembershipTimeouts pace = MembershipTimeouts.of(state);
+        long silentNanos = pace.silent().toNanos();
         Map<String, NodeInfo> truth = new TreeMap<>(state.nodes());
-        truth.replaceAll((name, node) -> silenceNanos(name, nowNanos) < downNanos ? node : node.asDown());
+        truth.replaceAll(
+                (name, node) -> silenceNanos(name, nowNanos) < patienceNanos(node, pace) ? node : node.asDown());
         beats.forEach((name, beat) -> {
             if (nowNanos - beat.atNanos() < silentNanos) {
                 NodeInfo heard = beat.node();
@@ -77,6 +77,14 @@ final class Heartbeats {
         return truth.values().stream()
                 .filter(node -> !node.equals(state.nodes().get(node.name())))
                 .toList();
+    }
+
+    /** A node that has yet to find this leader may be waiting its turn. */
+    private long patienceNanos(NodeInfo node, MembershipTimeouts pace) {
+        boolean mayBeWaiting = !beats.containsKey(node.name()) && pace.waitsItsTurn(node);
+        return pace.down()
+                .plus(mayBeWaiting ? pace.longestWaitForTurn() : Duration.ZERO)
+                .toNanos();
     }
 
     /** The nodes that have been down for this long, or have been unable to write. */

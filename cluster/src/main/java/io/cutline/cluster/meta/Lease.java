@@ -63,7 +63,7 @@ final class Lease {
 
     /** Whether so much of it has gone that the usual renewals must have stopped. */
     boolean isRunningOut() {
-        return nanosLeftOf(grant) < LENGTH.toNanos() * 6 / 10;
+        return nanosLeftOf(grant) < Math.max(LENGTH.toNanos(), grant.lengthNanos()) * 6 / 10;
     }
 
     boolean isHeld() {

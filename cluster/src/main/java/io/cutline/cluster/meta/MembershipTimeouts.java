@@ -1,15 +1,54 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
 
 /**
  * How fast membership goes among so many nodes. Every node polls the one leader, so a larger cluster polls more slowly,
  * and is slower to call a node down. Nothing urgent waits for that: queries, writes and cuts each watch their own peers.
  */
-record MembershipTimeouts(int nodes) {
+record MembershipTimeouts(int nodes, Timings timings) {
+    /** More small nodes than this, all looking for the leader at once, would keep its voters from electing one. */
+    static final int CROWD = 100;
+
+    private static final Duration AN_ELECTION = Duration.ofSeconds(2);
+
+    /** Two hundred nodes have their turn in each second. */
+    private static final Duration TURN = Duration.ofMillis(5);
+
+    MembershipTimeouts(int nodes) {
+        this(nodes, Timings.DEFAULT);
+    }
+
     static MembershipTimeouts of(ClusterState state) {
-        return new MembershipTimeouts(state.nodes().size());
+        return new MembershipTimeouts(state.nodes().size(), Timings.of(state));
+    }
+
+    /** For a node that has heard of a crowd, which its state does not show yet. */
+    static MembershipTimeouts inAThrong() {
+        return new MembershipTimeouts(10 * CROWD, Timings.SMALL_NODES);
+    }
+
+    boolean isCrowd() {
+        return nodes > CROWD && timings.areSparing();
+    }
+
+    /** Whether this node, having lost the leader, leaves the search to those whose queries need a lease. Its write lease lasts far longer. */
+    boolean waitsItsTurn(NodeInfo node) {
+        return isCrowd() && !node.traits().coordinates();
+    }
+
+    /** For how long it then waits. */
+    Duration turnOf(String node) {
+        return AN_ELECTION.plus(TURN.multipliedBy(IndexInfo.shardOf(node, nodes)));
+    }
+
+    /** How much later than {@link #down} such a node may first reach a new leader. It asks the old one twice. */
+    Duration longestWaitForTurn() {
+        return isCrowd() ? silent().plus(AN_ELECTION).plus(TURN.multipliedBy(nodes)) : Duration.ZERO;
     }
 
     /** The longest that the leader holds a poll, and so the time between a node's heartbeats. 500 polls a second at most. */
@@ -29,6 +68,11 @@ record MembershipTimeouts(int nodes) {
     /** Between attempts to find the leader, whose voters may be busy electing it. */
     Duration retryPause() {
         return Duration.ofMillis(50L * Math.max(1, nodes / 100));
+    }
+
+    /** A change wakes every poll, and a thousand answers at once would hold up cuts and votes. It is above the rate of heartbeats. */
+    int answersPerSecond() {
+        return timings.areSparing() ? 600 : 1000;
     }
 
     /** The least time between the leader's passes over all nodes and groups. None in a small cluster. */

@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -77,6 +79,10 @@ public final class MetadataClient implements Catalog {
     private Optional<String> lastLeader = Optional.empty();
 
     private long toldNanos;
+
+    /** When a voter last said that a crowd is asking. */
+    private volatile OptionalLong throngNanos = OptionalLong.empty();
+
     private int nextCandidate;
     private int misses;
     private int silences;
@@ -214,11 +220,7 @@ public final class MetadataClient implements Catalog {
     /** Applies a command once, however often it has to be sent. Gives the version of a state that shows it. */
     public CompletableFuture<Long> submit(Command command) {
         MetadataMachine.Request request = new MetadataMachine.Request(UUID.randomUUID(), command);
-        return callLeader(
-                        MetadataCalls.SUBMIT,
-                        request,
-                        MembershipTimeouts.of(state()).down(),
-                        CHANGE_PATIENCE)
+        return callLeader(MetadataCalls.SUBMIT, request, pace().down(), CHANGE_PATIENCE)
                 .thenApply(MetadataClient::versionOf);
     }
 
@@ -306,8 +308,7 @@ public final class MetadataClient implements Catalog {
         if (reply.isDone()) {
             return;
         }
-        Runnable again =
-                () -> scheduler.schedule(MembershipTimeouts.of(state()).retryPause(), () -> attempt(call, reply));
+        Runnable again = () -> scheduler.schedule(pace().retryPause(), () -> attempt(call, reply));
         leader.ifPresentOrElse(
                 node -> call.apply(node).whenComplete((value, failure) -> {
                     if (failure == null) {
@@ -328,7 +329,7 @@ public final class MetadataClient implements Catalog {
         String node = leader.orElse(candidates.get(Math.floorMod(nextCandidate, candidates.size())));
         if (leader.isEmpty() && silent.equals(Optional.of(node))) {
             pollOnTheSide(node);
-            if (lease.isRunningOut()) {
+            if (isLeaseRunningOut()) {
                 askPatiently(node);
             }
             nextCandidate = candidates.indexOf(node) + 1;
@@ -339,21 +340,28 @@ public final class MetadataClient implements Catalog {
         long askedNanos = scheduler.nanoTime();
         CompletableFuture<Void> heard = base.state().version() == 0
                 ? transport
-                        .call(node, MetadataCalls.SYNC, syncFrom(base), SYNC_TIMEOUT)
+                        .call(node, MetadataCalls.SYNC, syncFrom(base), pace().silent())
                         .thenComposeAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
                 : ask(node);
         if (leader.isEmpty()
-                && (base.state().version() > 0 ? lease.isRunningOut() : silences >= SILENCES_OF_A_BROKEN_LINK)) {
+                && !isInAThrong()
+                && (joined.isDone() ? isLeaseRunningOut() : silences >= SILENCES_OF_A_BROKEN_LINK)) {
             // One broken link must not cost this node its lease, or keep it from joining.
             candidates.forEach(watch);
         }
         heard.whenCompleteAsync(
                 (_, failure) -> {
+                    if (failure != null && CutlineException.of(failure).code() == ErrorCode.OVERLOADED) {
+                        throngNanos = OptionalLong.of(scheduler.nanoTime());
+                    }
                     leader = failure == null ? Optional.of(node) : leader.filter(other -> !other.equals(node));
                     if (failure == null) {
                         silent = Optional.empty();
                         lastLeader = leader;
                         toldNanos = askedNanos;
+                    } else if (waitsItsTurn() && (isInAThrong() || !isLeaseRunningOut())) {
+                        waitForTurn(node, candidates);
+                        return;
                     } else if (base.state().version() > 0 && hasTimedOut(askedNanos)) {
                         silent = Optional.of(node);
                     } else if (joined.isDone() && hasTimedOut(toldNanos)) {
@@ -373,6 +381,37 @@ public final class MetadataClient implements Catalog {
                 scheduler);
     }
 
+    private boolean isInAThrong() {
+        return throngNanos.stream().anyMatch(nanos -> scheduler.nanoTime() - nanos < Throng.MEMORY.toNanos())
+                && !writeLease.isHeld();
+    }
+
+    private MembershipTimeouts pace() {
+        boolean isAhead = isInAThrong() && state().nodes().size() <= MembershipTimeouts.CROWD;
+        return isAhead && !isVoter() ? MembershipTimeouts.inAThrong() : MembershipTimeouts.of(state());
+    }
+
+    private boolean isVoter() {
+        return voters.get().filter(group -> group.isOn(self.name())).isPresent();
+    }
+
+    private boolean waitsItsTurn() {
+        return pace().waitsItsTurn(self) && !isVoter();
+    }
+
+    /** The one that this node's work needs. */
+    private boolean isLeaseRunningOut() {
+        return (waitsItsTurn() ? writeLease : lease).isRunningOut();
+    }
+
+    /** It first makes sure that the leader is gone. When its turn has come, it asks all the voters one after another. */
+    private void waitForTurn(String missed, List<String> candidates) {
+        misses++;
+        nextCandidate = candidates.indexOf(missed) + (misses == 1 ? 0 : 1);
+        boolean hasAskedAll = misses > 1 && (misses - 2) % candidates.size() == 0;
+        scheduler.schedule(hasAskedAll ? pace().turnOf(self.name()) : RETRY_PAUSE, this::poll);
+    }
+
     /**
      * A way round a broken link takes longer to find than the leader waits before it lists this node as down. Only for a voter that
      * has just turned a poll away in good time, since a node that is slow to all is better listed.
@@ -388,8 +427,7 @@ public final class MetadataClient implements Catalog {
     }
 
     private boolean hasTimedOut(long askedNanos) {
-        return scheduler.nanoTime() - askedNanos
-                > MembershipTimeouts.of(state()).hold().multipliedBy(2).toNanos();
+        return scheduler.nanoTime() - askedNanos > pace().hold().multipliedBy(2).toNanos();
     }
 
     private void pollOnTheSide(String node) {
@@ -415,12 +453,12 @@ public final class MetadataClient implements Catalog {
     }
 
     private CompletableFuture<Void> ask(String node) {
-        return ask(node, MembershipTimeouts.of(state()).silent());
+        return ask(node, pace().silent());
     }
 
     private CompletableFuture<Void> ask(String node, Duration timeout) {
         VersionedState base = versionedState;
-        MembershipTimeouts pace = MembershipTimeouts.of(base.state());
+        MembershipTimeouts pace = pace();
         Collection<Deletion> deletions = base.state().deletions().values();
         Set<UUID> closed = deletions.stream()
                 .filter(deletion ->
@@ -429,7 +467,7 @@ public final class MetadataClient implements Catalog {
                 .collect(Collectors.toCollection(TreeSet::new));
         // Clients may be waiting for this poll to find the leader, for its lease, or for the next poll's word that the
         // replicas have closed.
-        Duration hold = leader.isEmpty() || lease.isRunningOut() || closed.size() < deletions.size()
+        Duration hold = leader.isEmpty() || isLeaseRunningOut() || closed.size() < deletions.size()
                 ? pace.retryPause()
                 : pace.hold();
         long askedNanos = scheduler.nanoTime();
@@ -469,8 +507,8 @@ public final class MetadataClient implements Catalog {
 
     /** A node that has no state yet cannot know how many others are asking too, so it backs off. */
     private Duration retryPause(List<String> candidates) {
-        if (state().version() > 0) {
-            return MembershipTimeouts.of(state()).retryPause();
+        if (state().version() > 0 || isInAThrong()) {
+            return pace().retryPause();
         }
         return candidates.contains(self.name())
                 ? RETRY_PAUSE

@@ -34,9 +34,6 @@ final class MetadataLeader {
     private static final long CONFIRM_EVERY_NANOS = Duration.ofMillis(500).toNanos();
     static final Duration TICK = Duration.ofMillis(100);
 
-    /** A change wakes every poll, and a thousand answers at once would hold up clock probes and votes. */
-    private static final int ANSWERS_PER_TICK = 100;
-
     /** A call that is answered once {@code ready} holds, or at its deadline. */
     private record Held(BooleanSupplier ready, long deadlineNanos, CompletableFuture<Rpc.Empty> released) {
         boolean releaseIfDue(long nowNanos) {
@@ -67,7 +64,12 @@ final class MetadataLeader {
     private long lastTickNanos;
     private long reviewedNanos;
     private long refilledNanos;
-    private int answersLeft = ANSWERS_PER_TICK;
+    private int answersLeft;
+
+    /** The check of leadership that syncs are waiting for, and the one after it, which later ones share. */
+    private CompletableFuture<Boolean> check = CompletableFuture.completedFuture(true);
+
+    private Optional<CompletableFuture<Boolean>> nextCheck = Optional.empty();
 
     MetadataLeader(
             MetadataReplica replica,
@@ -91,6 +93,7 @@ final class MetadataLeader {
         grants = new Grants(writeLease, lastTickNanos);
         stalledIndices = new StalledIndices(random);
         confirmAtNanos = lastTickNanos;
+        answersLeft = answersPerTick();
     }
 
     boolean stillLeads() {
@@ -155,9 +158,26 @@ final class MetadataLeader {
         return answered;
     }
 
+    /** It begins after this call. Small voters could not bear a round of messages for each of hundreds of callers. */
+    private CompletableFuture<Boolean> sharedCheck() {
+        if (nextCheck.isEmpty()) {
+            CompletableFuture<Void> due = new CompletableFuture<>();
+            Scheduler.Timer limit = scheduler.schedule(TICK, () -> due.complete(null));
+            check.whenComplete((_, _) -> due.complete(null));
+            nextCheck = Optional.of(due.thenComposeAsync(
+                    _ -> {
+                        limit.cancel();
+                        nextCheck = Optional.empty();
+                        check = replica.raft().confirmLeadership(term);
+                        return check;
+                    },
+                    scheduler));
+        }
+        return nextCheck.get();
+    }
+
     CompletableFuture<MetadataCalls.StateUpdate> sync(MetadataCalls.Stamp held) {
-        return replica.raft()
-                .confirmLeadership(term)
+        return sharedCheck()
                 .thenApplyAsync(
                         confirmed -> {
                             if (!confirmed) {
@@ -221,7 +241,7 @@ final class MetadataLeader {
         confirmIfDue(now);
         if (now - refilledNanos >= TICK.toNanos()) {
             refilledNanos = now;
-            answersLeft = ANSWERS_PER_TICK;
+            answersLeft = answersPerTick();
         }
         polls.removeIf(held -> answer(held, now));
         if (now - reviewedNanos
@@ -229,6 +249,11 @@ final class MetadataLeader {
             reviewedNanos = now;
             review(now);
         }
+    }
+
+    private int answersPerTick() {
+        return MembershipTimeouts.of(replica.state()).answersPerSecond()
+                / (int) Duration.ofSeconds(1).dividedBy(TICK);
     }
 
     /** Leases count from the last confirmation, so that one round of messages serves all the polls. */

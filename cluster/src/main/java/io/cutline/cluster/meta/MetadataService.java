@@ -34,6 +34,7 @@ public final class MetadataService implements MetadataBlob {
     private final Duration writeLease;
     private final RandomGenerator random;
     private final StateKeeper keeper;
+    private final Throng throng = new Throng();
     private volatile boolean halted;
     private volatile List<Doubt> doubts = List.of();
     private volatile Optional<MetadataReplica> replica = Optional.empty();
@@ -113,9 +114,12 @@ public final class MetadataService implements MetadataBlob {
             Transport transport, Rpc<Q, R> rpc, BiFunction<MetadataLeader, Q, CompletableFuture<R>> handler) {
         transport.serve(
                 rpc,
-                (_, request) -> CompletableFuture.completedFuture(request)
+                (from, request) -> CompletableFuture.completedFuture(request)
                         .thenComposeAsync(
-                                _ -> handler.apply(leader().orElseThrow(MetadataLeader::deposed), request), scheduler));
+                                _ -> handler.apply(
+                                        leader().orElseThrow(() -> throng.turnAway(from, scheduler.nanoTime())),
+                                        request),
+                                scheduler));
     }
 
     /** Opens this node's replica, in place of one that was closed. */

@@ -6,6 +6,7 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.Learners;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.Timings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -74,7 +75,7 @@ public final class InitialPlacement {
     private static int autoGroups(ClusterState state, IndexSettings settings) {
         List<String> takers = dataTakers(state);
         int width = settings.replicas() + 1;
-        int sets = takers.size() / width;
+        int sets = setsToUse(state, takers.size() / width);
         int cores = takers.stream()
                 .mapToInt(node -> state.nodes().get(node).traits().cores())
                 .max()
@@ -89,6 +90,14 @@ public final class InitialPlacement {
         return Math.min(count, settings.shards());
     }
 
+    /**
+     * Among many small nodes an index leaves a third of the sets to others. A set that holds both sides of a join answers twice as many calls
+     * as the rest, and so would set the rate for all.
+     */
+    private static int setsToUse(ClusterState state, int all) {
+        return Timings.of(state).areSparing() ? Math.min(all, Math.max(MANY_SETS, 2 * all / 3)) : all;
+    }
+
     /** The nodes of each of so many groups. Groups of one set come together, so that a set holds one range of shards. */
     private static List<List<String>> places(ClusterState state, int count, int wanted, RandomGenerator random) {
         List<String> takers = dataTakers(state);
@@ -100,7 +109,7 @@ public final class InitialPlacement {
         NodeCounts held = NodeCounts.replicas(state.dataGroups());
         NodeCounts led = NodeCounts.leaders(state.dataGroups());
         List<ReplicaSet> sets = ring.sets(width);
-        int[] shares = shares(sets, count, held, random);
+        int[] shares = shares(sets, count, held, Timings.of(state).areSparing(), random);
         return IntStream.range(0, sets.size())
                 .mapToObj(set -> sets.get(set).deal(shares[set], held, led, random))
                 .flatMap(List::stream)
@@ -108,17 +117,32 @@ public final class InitialPlacement {
                 .toList();
     }
 
-    /** How many groups each set gets. Each goes where this index is thinnest, and among equals where there is least of all. */
-    private static int[] shares(List<ReplicaSet> sets, int count, NodeCounts held, RandomGenerator random) {
+    /**
+     * How many groups each set gets. Each goes where this index is thinnest, and among equals where there is least of all.
+     *
+     * @param apart whether the index should rather leave out sets that hold others, where its fullest set is no fuller for that. A scan
+     *     costs a call to each set, however few of the index's groups that has
+     */
+    private static int[] shares(
+            List<ReplicaSet> sets, int count, NodeCounts held, boolean apart, RandomGenerator random) {
         int[] shares = new int[sets.size()];
         double[] load = sets.stream().mapToDouble(set -> set.mean(held)).toArray();
         // Indices that are created at once see the same loads, and should not all choose alike.
         int[] luck = random.ints(sets.size()).toArray();
-        PriorityQueue<Integer> next = new PriorityQueue<>(
-                Comparator.<Integer>comparingInt(set -> sets.get(set).mostHeld(shares[set] + 1))
-                        .thenComparingInt(set -> sets.get(set).leastHeld(shares[set]))
-                        .thenComparingDouble(set -> load[set])
-                        .thenComparingInt(set -> luck[set]));
+        Comparator<Integer> thinnest = Comparator.<Integer>comparingInt(
+                        set -> sets.get(set).mostHeld(shares[set] + 1))
+                .thenComparingInt(set -> sets.get(set).leastHeld(shares[set]))
+                .thenComparingDouble(set -> load[set])
+                .thenComparingInt(set -> luck[set]);
+        int most = Math.ceilDiv(
+                count * sets.getFirst().width(),
+                sets.stream().mapToInt(set -> set.nodes().size()).sum());
+        Comparator<Integer> fewest = Comparator.<Integer>comparingInt(
+                        set -> Math.max(most, sets.get(set).mostHeld(shares[set] + 1)))
+                .thenComparingDouble(set -> load[set] + sets.get(set).leastHeld(shares[set]))
+                .thenComparing(set -> shares[set] == 0)
+                .thenComparing(thinnest);
+        PriorityQueue<Integer> next = new PriorityQueue<>(apart ? fewest : thinnest);
         IntStream.range(0, sets.size()).forEach(next::add);
         for (int group = 0; group < count; group++) {
             int set = next.remove();

@@ -6,6 +6,7 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.Learners;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.Timings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -164,8 +165,14 @@ public final class PlacementPlanner {
     }
 
     private Takers takersOf(IndexInfo index) {
+        // Among small nodes an index may lie on fewer than all, if its fullest is no fuller for that.
+        int replicas = index.groups().size() * (index.settings().replicas() + 1);
+        int tolerated = Timings.of(state).areSparing() ? Math.ceilDiv(replicas, dataTakers.size()) : 0;
         return new Takers(
-                state, new Spread(NodeCounts.replicas(index.groups().stream()), allReplicas), arrivals, completions);
+                state,
+                new Spread(NodeCounts.replicas(index.groups().stream()), allReplicas, tolerated),
+                arrivals,
+                completions);
     }
 
     private void repair(IndexInfo index) {

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /** This node's replicas, of the metadata and of the indices. */
 public final class ReplicaManager implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
-    private static final Duration RECONCILE_EVERY = Duration.ofMillis(100);
+
     private static final Duration LEAST_REST = Duration.ofSeconds(5);
     /** Checksums take a fiftieth of one thread's time at most. */
     private static final int REST_PER_WORK = 50;
@@ -97,7 +97,7 @@ public final class ReplicaManager implements AutoCloseable {
         transport.serve(ReplicaCalls.REPLICA, (_, group) -> require(group).report());
         transport.serve(ReplicaCalls.FORCE, (_, force) -> force(force).thenApply(_ -> Rpc.Empty.INSTANCE));
         metadata.listen(_ -> reconciler.execute(this::reconcile));
-        reconciler.repeat(RECONCILE_EVERY, this::reconcile);
+        reconciler.repeat(() -> health.timings().lookEvery(), this::reconcile);
         scrubber.schedule(LEAST_REST, () -> scrubAfter(new UUID(0, 0)));
     }
 

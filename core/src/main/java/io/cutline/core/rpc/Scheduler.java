@@ -2,6 +2,7 @@ package io.cutline.core.rpc;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** A monotonic clock, and one thread that runs tasks in turn. Any thread may call it. Tasks must not block. */
 public interface Scheduler extends Executor {
@@ -12,13 +13,18 @@ public interface Scheduler extends Executor {
 
     /** Runs a task now, and again {@code pause} after each run ends, even if that run threw. */
     default void repeat(Duration pause, Runnable task) {
+        repeat(() -> pause, task);
+    }
+
+    /** The same, where the pause may change. */
+    default void repeat(Supplier<Duration> pause, Runnable task) {
         execute(new Runnable() {
             @Override
             public void run() {
                 try {
                     task.run();
                 } finally {
-                    schedule(pause, this);
+                    schedule(pause.get(), this);
                 }
             }
         });

@@ -44,6 +44,9 @@ public final class Admission {
     /** Less, since a heavy task waits this long for each of its many slices, and a few such tasks keep the cores busy. */
     private static final double HEAVY_DELAY_NANOS = Duration.ofMillis(2).toNanos();
 
+    /** More, since this is the worst of all sets of replicas, and includes the network's chance delays. */
+    private static final double BOTTLENECK_NANOS = Duration.ofMillis(40).toNanos();
+
     private static final Duration LONG_CAUTION = Duration.ofSeconds(2);
     private static final int LEAST_WINDOW = 8;
     private static final int LEAST_LONG_WINDOW = 4;
@@ -316,9 +319,11 @@ public final class Admission {
         QueueDelay own = ownDelay.get();
         delays.note(self, own, nowNanos);
         QueueDelay cluster = delays.cluster(nowNanos);
+        // A few nodes may hold up every query, and the least windows of all coordinators are far more than they need.
+        boolean bottleneck = cluster.bottleneckNanos() > BOTTLENECK_NANOS;
         shortLane.adjust(
-                cluster.lightNanos() / LIGHT_DELAY_NANOS,
-                shareOf(Math.max(LEAST_WINDOW, cores)),
+                lightLoad(cluster),
+                bottleneck ? 1 : shareOf(Math.max(LEAST_WINDOW, cores)),
                 nowNanos,
                 nowNanos - adjustedNanos);
         // A long query may well consist of light tasks. And much of its work may be here, even if this node is the
@@ -327,7 +332,7 @@ public final class Admission {
         // While short queries wait, long ones may come down to one at a time.
         longLane.adjust(
                 load,
-                shortLane.waiting() > 0 ? 1 : shareOf(Math.max(LEAST_LONG_WINDOW, cores / 2)),
+                bottleneck || shortLane.waiting() > 0 ? 1 : shareOf(Math.max(LEAST_LONG_WINDOW, cores / 2)),
                 nowNanos,
                 nowNanos - adjustedNanos);
         if (isOutage(nowNanos)) {
@@ -349,8 +354,12 @@ public final class Admission {
         return shortLane.running.size() + longLane.running.size();
     }
 
+    private static double lightLoad(QueueDelay delay) {
+        return Math.max(delay.lightNanos() / LIGHT_DELAY_NANOS, delay.bottleneckNanos() / BOTTLENECK_NANOS);
+    }
+
     private static double longLoad(QueueDelay delay) {
-        return Math.max(delay.lightNanos() / LIGHT_DELAY_NANOS, delay.heavyNanos() / HEAVY_DELAY_NANOS);
+        return Math.max(lightLoad(delay), delay.heavyNanos() / HEAVY_DELAY_NANOS);
     }
 
     /** While queries wait, the windows must move even if none comes or ends. */

@@ -13,7 +13,16 @@ public final class QueueDelays {
     /** The worst of this many nodes is ignored. */
     private static final int IGNORED_SHARE = 4;
 
-    private record Report(QueueDelay delay, long heardNanos) {}
+    /** Replies from a bottleneck are as rare as they are late, so its word lasts for some multiple of its delay. */
+    private static final int BOTTLENECK_LASTS_TIMES = 4;
+
+    private record Report(QueueDelay delay, long heardNanos) {
+        boolean isStale(long nowNanos) {
+            return nowNanos - heardNanos
+                    > FORGET_AFTER_NANOS
+                            + BOTTLENECK_LASTS_TIMES * Math.min(delay.bottleneckNanos(), FORGET_AFTER_NANOS);
+        }
+    }
 
     private final Map<String, Report> byNode = new ConcurrentHashMap<>();
 
@@ -23,11 +32,16 @@ public final class QueueDelays {
 
     /**
      * The cluster's delay is that of its worst node but one, or but a quarter. Scans go round a node that is slow, so it is no
-     * reason to turn queries away.
+     * reason to turn queries away. They cannot go round a bottleneck, so there the very worst counts.
      */
     public QueueDelay cluster(long nowNanos) {
-        byNode.values().removeIf(report -> nowNanos - report.heardNanos > FORGET_AFTER_NANOS);
-        return new QueueDelay(nearlyWorst(QueueDelay::lightNanos), nearlyWorst(QueueDelay::heavyNanos));
+        byNode.values().removeIf(report -> report.isStale(nowNanos));
+        long bottleneckNanos = byNode.values().stream()
+                .mapToLong(report -> report.delay.bottleneckNanos())
+                .max()
+                .orElse(0);
+        return new QueueDelay(
+                nearlyWorst(QueueDelay::lightNanos), nearlyWorst(QueueDelay::heavyNanos), bottleneckNanos);
     }
 
     private long nearlyWorst(ToLongFunction<QueueDelay> part) {

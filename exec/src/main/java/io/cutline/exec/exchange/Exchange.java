@@ -34,7 +34,7 @@ public final class Exchange<P> implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
     private static final Duration OVERLOAD_PAUSE = Duration.ofMillis(50);
     private static final Duration LAST_PROBE_WAIT = Duration.ofMillis(40);
-    private static final long FIRST_WATCH_NANOS = Duration.ofMillis(20).toNanos();
+
     private static final long SLOWEST_WATCH_NANOS = Duration.ofMillis(100).toNanos();
     private static final long LEAST_LOST_NANOS = Duration.ofMillis(500).toNanos();
     private static final int LOST_AFTER_PATIENCES = 4;
@@ -275,7 +275,7 @@ public final class Exchange<P> implements AutoCloseable {
         Stage.Task<P> task = stage.send(node, splits, cursors, unfinished.size());
         Attempt attempt = new Attempt(node, exchanges.health.peer(node), splits, cursors, task, sentNanos);
         traffic = traffic.sent(task.bytesSent());
-        watchAfter(Math.min(task.patienceNanos().orElse(Long.MAX_VALUE), FIRST_WATCH_NANOS), attempt);
+        watchAfter(Math.min(task.patienceNanos().orElse(Long.MAX_VALUE), doubtAfterNanos()), attempt);
         task.reply().whenCompleteAsync((_, error) -> settle(attempt, task, error), serialExecutor);
     }
 
@@ -314,7 +314,7 @@ public final class Exchange<P> implements AutoCloseable {
         if (!page.refusals().isEmpty()) {
             traffic = traffic.retried();
         } else if (attempt.first) {
-            exchanges.budget.earn();
+            exchanges.budget.earn(attempt.splits.getFirst().nodes());
         }
         for (Split split : attempt.splits) {
             if (split.moveTo(page.remaining())) {
@@ -427,9 +427,10 @@ public final class Exchange<P> implements AutoCloseable {
         }
         OptionalLong patience = attempt.task.patienceNanos();
         boolean overdue = patience.isPresent() && age(attempt) >= patience.getAsLong();
-        if (overdue) {
+        boolean mayProbe = attempt.peer.isWorthProbingAfter(age(attempt));
+        if (mayProbe && overdue) {
             attempt.peer.probe();
-        } else {
+        } else if (mayProbe) {
             attempt.peer.probeIfInDoubt();
         }
         boolean silent = silentNanos > stage.limits().hedgeAfter().toNanos();
@@ -439,14 +440,14 @@ public final class Exchange<P> implements AutoCloseable {
             attempt.peer.probePatiently();
         }
         if ((silent && !exchanges.health.mostAreLate()) || isStuckAlone(attempt)) {
-            stage.assign(attempt.unhedged(), this::hedge);
+            stage.assign(attempt.unhedged(), this::hedgeFromSilence);
         } else if (patience.isPresent()) {
             hedgeOnBudget(attempt, overdue);
             if (seemsLost(attempt, patience.getAsLong())) {
                 stage.assign(attempt.unhedged(), this::hedgeIfIdle);
             }
         }
-        watchAfter(Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS), attempt);
+        watchAfter(Math.clamp(age(attempt) / 2, doubtAfterNanos() / 2, SLOWEST_WATCH_NANOS), attempt);
     }
 
     /** A node whose replies all come late is left for any better. If there is none, it is only busy for as long as they do come. */
@@ -497,7 +498,7 @@ public final class Exchange<P> implements AutoCloseable {
             stage.assign(attempt.unhedged(), (node, splits) -> {
                 Peer other = exchanges.health.peer(node);
                 boolean promising = !other.isSuspect() && (suspect || !other.isOverloaded());
-                if (promising && exchanges.budget.spendOnHedge(suspect)) {
+                if (promising && exchanges.budget.spendOnHedge(node, suspect)) {
                     hedge(node, splits);
                 }
             });
@@ -525,6 +526,14 @@ public final class Exchange<P> implements AutoCloseable {
         return !peer.isSuspect() && !peer.isOverloaded();
     }
 
+    /** Small nodes that are overloaded seem silent. If all of a set do, asking each would triple the load that keeps them so. */
+    private void hedgeFromSilence(String node, List<Split> splits) {
+        if (!exchanges.health.timings().areSparing()
+                || !exchanges.health.peer(node).isSuspect()) {
+            hedge(node, splits);
+        }
+    }
+
     private void hedge(String node, List<Split> splits) {
         traffic = traffic.hedged();
         send(node, splits);
@@ -543,6 +552,10 @@ public final class Exchange<P> implements AutoCloseable {
             memory.close();
             advance();
         }
+    }
+
+    private long doubtAfterNanos() {
+        return exchanges.health.timings().doubtAfter().toNanos();
     }
 
     private long age(Attempt attempt) {

@@ -34,7 +34,7 @@ public final class ExchangeManager {
     final Catalog catalog;
     final PeerHealth health;
     final Translator translator;
-    final RetryBudget budget = new RetryBudget();
+    final RetryBudget budget;
     /** How long tasks have lately waited for a core, whichever node they went to. */
     final RunningMedian usualWait = new RunningMedian();
 
@@ -59,6 +59,7 @@ public final class ExchangeManager {
         this.scheduler = scheduler;
         this.catalog = catalog;
         splits = new Splits(branching, transport.self(), catalog);
+        budget = new RetryBudget(health::timings);
         shadowTraffic = new ShadowTraffic(this);
     }
 

@@ -17,6 +17,9 @@ final class ReplicaSelector {
     /** Each further node must decode and look up the keys, and is one more that may be slow. So light scans use few. */
     private static final double NEW_NODE_NANOS = 4e6;
 
+    /** Small nodes have no core to spare for a second request. */
+    private static final double NEW_SMALL_NODE_NANOS = 25e6;
+
     /** Where every node has a queue, their waits differ by chance, and spreading a scan only lengthens them all. */
     private static final double NEW_NODE_WAITS = 4;
 
@@ -46,6 +49,7 @@ final class ReplicaSelector {
     private record Choice(Split split, List<Candidate> candidates) {}
 
     private final ExchangeManager exchanges;
+    private final boolean sparing;
     private final double nanosPerShard;
     private final double newNodeNanos;
     private final long nowNanos;
@@ -55,7 +59,9 @@ final class ReplicaSelector {
 
     ReplicaSelector(ExchangeManager exchanges, LatencyTracker latency) {
         this.exchanges = exchanges;
-        newNodeNanos = Math.max(NEW_NODE_NANOS, NEW_NODE_WAITS * (double) exchanges.usualWait.nanos());
+        sparing = exchanges.health.timings().areSparing();
+        newNodeNanos = Math.max(
+                sparing ? NEW_SMALL_NODE_NANOS : NEW_NODE_NANOS, NEW_NODE_WAITS * (double) exchanges.usualWait.nanos());
         nanosPerShard = latency.nanosPerShard();
         nowNanos = exchanges.scheduler.nanoTime();
     }
@@ -95,6 +101,8 @@ final class ReplicaSelector {
             if (!suspect) {
                 onTrial.add(node);
             }
+        } else if (!candidate.self && sparing && peer.sitsOut(nowNanos)) {
+            candidate.busyNanos += ON_TRIAL_NANOS;
         }
         if (!candidate.self && exchanges.shadowTraffic.hasJustMissed(node, nowNanos)) {
             candidate.busyNanos += MISSED_NANOS;

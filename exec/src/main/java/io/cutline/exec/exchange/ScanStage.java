@@ -175,7 +175,7 @@ final class ScanStage implements Stage<Packed> {
         if (job.isLarge()) {
             fragmentHolders.add(holder);
         }
-        return new Scan(holder, request);
+        return new Scan(holder, splits.getFirst().nodes(), request);
     }
 
     private List<KeyList> keysFor(FragmentHolders.Holder holder) {
@@ -229,6 +229,7 @@ final class ScanStage implements Stage<Packed> {
 
     private final class Scan implements Task<Packed> {
         private final FragmentHolders.Holder to;
+        private final List<String> replicas;
         private final ScanRequest request;
         private final long sentNanos = exchanges.scheduler.nanoTime();
         private final CompletableFuture<ScanReply> reply;
@@ -236,8 +237,9 @@ final class ScanStage implements Stage<Packed> {
         /** The rows of the reply, as this node can read them. It ends after the reply, or fails as that does. */
         private final CompletableFuture<Optional<Packed>> rows;
 
-        Scan(FragmentHolders.Holder to, ScanRequest request) {
+        Scan(FragmentHolders.Holder to, List<String> replicas, ScanRequest request) {
             this.to = to;
+            this.replicas = replicas;
             this.request = request;
             reply = call(to, request);
             rows = reply.thenCompose(this::rowsOf);
@@ -309,22 +311,44 @@ final class ScanStage implements Stage<Packed> {
             List<ShardCursor> asked = request.cursors();
             ScanReply.Work work = page.work();
             Peer peer = exchanges.health.peer(to.node());
-            exchanges.queueDelays.accept(to.node(), work.queue());
-            above.ifPresent(_ -> delaysBelow.note(to.node(), work.queue(), exchanges.scheduler.nanoTime()));
+            QueueDelay delay = work.queue();
             if (!page.refusals().isEmpty()) {
                 peer.delayed(tookNanos + REFUSAL_NANOS);
                 exchanges.shadowTraffic.missed(to.node());
             } else if (!background) {
-                peer.delayed(Math.max(0, tookNanos - work.cpuNanos()));
-                if (!to.relay()) {
-                    long queuedNanos = work.busyNanos() - work.cpuNanos();
-                    peer.queued(queuedNanos);
-                    exchanges.usualWait.record(queuedNanos);
-                }
+                delay = noteWait(peer, work, tookNanos);
                 tracker().record(work, asked.size(), tookNanos);
+            }
+            exchanges.queueDelays.accept(to.node(), delay);
+            if (above.isPresent()) {
+                delaysBelow.note(to.node(), delay, exchanges.scheduler.nanoTime());
             }
             var slowest = new Traffic.Slowest(to.node(), asked.getFirst().shard(), asked.size(), tookNanos);
             return before.received(page.rows().encodedSize(), work, slowest);
+        }
+
+        /** Gives what the door should hear of it. */
+        private QueueDelay noteWait(Peer peer, ScanReply.Work work, long tookNanos) {
+            // A task that has a node's only core still loses it to writes and the compiler, and waits mostly in the
+            // operating system.
+            boolean small = exchanges.health.timings().areSparing();
+            long usualNanos = (long) (request.cursors().size() * tracker().nanosPerShard());
+            long usefulNanos = small ? Math.min(work.cpuNanos(), usualNanos) : work.cpuNanos();
+            long lostNanos = Math.max(0, tookNanos - usefulNanos);
+            peer.delayed(lostNanos);
+            if (to.relay()) {
+                return work.queue();
+            }
+            long queuedNanos = small ? lostNanos : work.busyNanos() - work.cpuNanos();
+            peer.queued(queuedNanos);
+            exchanges.usualWait.record(queuedNanos);
+            if (!small || isBulk() || work.cpuNanos() >= LONG_SCAN_NANOS) {
+                return work.queue();
+            }
+            for (String node : replicas) {
+                queuedNanos = Math.min(queuedNanos, exchanges.health.peer(node).queueNanosUnlessGone());
+            }
+            return work.queue().withBottleneck(queuedNanos - exchanges.usualWait.nanos());
         }
 
         @Override

@@ -7,11 +7,14 @@ import io.cutline.net.state.Catalog;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.Timings;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Divides one node's scans into splits: one for each group if those are few, or else one for each range of groups. Thread-safe. */
 final class Splits {
@@ -71,8 +74,23 @@ final class Splits {
 
     /** Each node has its own relays for a range, and always the same. So it has few peers, and all share the relaying. */
     private Split range(List<Split> groups, double place) {
-        Split ofRelays = groups.get((int) (place * groups.size()));
-        return new Split(Split.Kind.RANGE, Split.cursorsOf(groups), ofRelays.homeShard(), ofRelays.nodes());
+        int home = (int) (place * groups.size());
+        List<String> relays = Timings.of(catalog.state()).areSparing()
+                ? ofSeveralSets(groups, home)
+                : groups.get(home).nodes();
+        return new Split(
+                Split.Kind.RANGE, Split.cursorsOf(groups), groups.get(home).homeShard(), relays);
+    }
+
+    /** A set of small nodes that are all slow can hardly do its own scans. So the relaying can go elsewhere. */
+    private static List<String> ofSeveralSets(List<Split> groups, int home) {
+        List<String> own = groups.get(home).nodes();
+        Stream<String> spread = IntStream.range(0, own.size()).mapToObj(step -> {
+            List<String> nodes = groups.get((home + step * groups.size() / own.size()) % groups.size())
+                    .nodes();
+            return nodes.get(step % nodes.size());
+        });
+        return Stream.concat(spread, own.stream()).distinct().limit(own.size()).toList();
     }
 
     /** From 0 up to 1. A few dozen coordinators go by their order, since a hash would give some relays twice their share. */

@@ -10,6 +10,7 @@ import io.cutline.net.health.Detours;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Timings;
 import io.cutline.raft.RaftHost;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine;
@@ -130,7 +131,7 @@ public final class ModelGroups implements Timelines {
         private final GroupInfo group;
         private final Truth truth;
         private final RaftReplica raft;
-        private final Timeline timeline = new Timeline(node);
+        private final Timeline timeline = new Timeline(node, () -> Timings.of(catalog.state()));
         private final long openedNanos = node.nanoTime();
         private final Map<UUID, CompletableFuture<Applied>> outcomes = new HashMap<>();
         private final Map<Long, Batcher<Operation.Apply, Applied>> entriesByTerm = new HashMap<>();
@@ -197,7 +198,10 @@ public final class ModelGroups implements Timelines {
                                 .computeIfAbsent(
                                         term,
                                         _ -> new Batcher<>(
-                                                node, Duration.ofMillis(25), applies -> append(term, applies)))
+                                                node,
+                                                Duration.ofMillis(25),
+                                                () -> timeline.timings().entrySpacing(),
+                                                applies -> append(term, applies)))
                                 .add(apply, apply.bytes()));
             }
             return outcomes.get(apply.id())

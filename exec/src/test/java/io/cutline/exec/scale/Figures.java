@@ -74,20 +74,22 @@ final class Figures {
     private final long beganNanos;
     private final long[] busyNanos;
     private double seconds;
-    private Map<String, Long> calls = Map.of();
+    private Map<String, Long> calls;
 
     Figures(String phase, SmallCluster cluster) {
         this.phase = phase;
         this.cluster = cluster;
         beganNanos = cluster.sim.nowNanos();
         busyNanos = cluster.machines.stream().mapToLong(SmallMachine::busyNanos).toArray();
-        cluster.sim.takeCallCounts();
+        calls = cluster.sim.callCounts();
     }
 
     void end() {
         seconds = (double) (cluster.sim.nowNanos() - beganNanos) / 1e9;
         Arrays.setAll(busyNanos, number -> cluster.machines.get(number).busyNanos() - busyNanos[number]);
-        calls = cluster.sim.takeCallCounts();
+        Map<String, Long> before = calls;
+        calls = cluster.sim.callCounts();
+        calls.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
         // A node makes those to itself.
         calls.remove("peer.pulse");
     }
@@ -116,32 +118,36 @@ final class Figures {
                 share);
     }
 
+    String machines() {
+        return "machine median %.0f%% p90 %.0f%% most %.0f%%; busiest voter %.0f%%, coordinator %.0f%%"
+                .formatted(
+                        busyPercent(0.5),
+                        busyPercent(0.9),
+                        busyPercent(1),
+                        busyPercent(0, SmallCluster.VOTERS, 1),
+                        busyPercent(SmallCluster.VOTERS, SmallCluster.VOTERS + cluster.shape.coordinators(), 1));
+    }
+
+    /** Each second, for each node. */
+    String calls() {
+        double nodeSeconds = seconds * busyNanos.length;
+        return calls.entrySet().stream()
+                .filter(count -> count.getValue() > 0.2 * nodeSeconds)
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .map(count -> "%s %.1f".formatted(count.getKey(), (double) count.getValue() / nodeSeconds))
+                .collect(Collectors.joining(", "));
+    }
+
     @Override
     public String toString() {
-        double nodeSeconds = seconds * busyNanos.length;
         return String.join(
                 "\n  ",
                 "%s, %.0f s".formatted(phase, seconds),
                 "joins " + joins,
                 "bulks " + bulks,
-                "cut age p50 %.0f p99 %.0f max %.0f ms; machine median %.0f%% p90 %.0f%% most %.0f%%; busiest voter %.0f%%, coordinator %.0f%%"
-                        .formatted(
-                                cutAgeMillis(0.5),
-                                cutAgeMillis(0.99),
-                                cutAgeMillis(1),
-                                busyPercent(0.5),
-                                busyPercent(0.9),
-                                busyPercent(1),
-                                busyPercent(0, SmallCluster.VOTERS, 1),
-                                busyPercent(
-                                        SmallCluster.VOTERS, SmallCluster.VOTERS + cluster.shape.coordinators(), 1)),
-                "calls a second for each node: "
-                        + calls.entrySet().stream()
-                                .filter(count -> count.getValue() > 0.2 * nodeSeconds)
-                                .sorted(Map.Entry.<String, Long>comparingByValue()
-                                        .reversed())
-                                .map(count ->
-                                        "%s %.1f".formatted(count.getKey(), (double) count.getValue() / nodeSeconds))
-                                .collect(Collectors.joining(", ")));
+                "cut age p50 %.0f p99 %.0f max %.0f ms"
+                        .formatted(cutAgeMillis(0.5), cutAgeMillis(0.99), cutAgeMillis(1)),
+                machines(),
+                "calls: " + calls());
     }
 }

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 
 /** A virtual machine of one core, whose network is a tunnel on that core. The prices are fitted to results/thousand-nodes.txt. */
 public final class SmallMachine implements SimCore.Tariff {
-    /** A third of the machines take this much longer over everything. */
+    /** A third of the machines take this much longer over everything than the rest. Prices are those of the mean machine. */
     private static final double SLOW = 1.5;
 
     /** Long work shares the core with the rest, in slices. */
@@ -39,7 +39,7 @@ public final class SmallMachine implements SimCore.Tariff {
         this.sim = sim;
         this.name = name;
         pathsClose = among > MOST_WITH_LASTING_PATHS;
-        double slowness = sim.random().nextInt(3) == 0 ? SLOW : 1;
+        double slowness = (sim.random().nextInt(3) == 0 ? SLOW : 1) * 3 / (SLOW + 2);
         core = new SimCore(
                 sim,
                 this,

@@ -35,6 +35,8 @@ final class StandIn {
                 Branching.DEFAULT.fanOut(),
                 "cold",
                 0,
+                "progress",
+                0,
                 "joins",
                 300,
                 "writes",
@@ -63,6 +65,17 @@ final class StandIn {
         IOUtils.rm(folder);
     }
 
+    private static void printEachSecond(SmallCluster cluster) {
+        Figures second = new Figures("", cluster);
+        cluster.sim.after(Duration.ofSeconds(1), () -> {
+            second.end();
+            System.out.printf(
+                    "    %d s: %s; %s%n",
+                    Duration.ofNanos(cluster.sim.nowNanos()).toSeconds(), second.machines(), second.calls());
+            printEachSecond(cluster);
+        });
+    }
+
     private static Clients open(Map<String, Integer> settings, Path folder) {
         var shape = new SmallCluster.Shape(
                 settings.get("nodes"),
@@ -71,6 +84,9 @@ final class StandIn {
                 settings.get("cores"),
                 new Branching(Branching.DEFAULT.treeAbove(), settings.get("fan_out")));
         SmallCluster cluster = new SmallCluster(settings.get("seed"), shape, folder);
+        if (settings.get("progress") > 0) {
+            printEachSecond(cluster);
+        }
         Figures figures = new Figures("forming and opening", cluster);
         Duration joined = cluster.form(settings.get("cold") > 0);
         Duration opened = cluster.open();

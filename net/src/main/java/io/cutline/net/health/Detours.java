@@ -7,7 +7,6 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.net.relay.Tree;
 import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -33,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Detours implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(Detours.class);
-    private static final Duration REVIEW_EVERY = Duration.ofMillis(100);
 
     /** Bounds the peers that one laggard adds to this node's. In a small cluster all are its peers already. */
     private static final int MAX_CANDIDATES = 4;
@@ -68,7 +66,7 @@ public final class Detours implements Transport {
                             : direct.call(
                                     envelope.to(), forward, envelope, Duration.ofMillis(envelope.timeoutMillis())));
         }
-        scheduler.repeat(REVIEW_EVERY, this::review);
+        scheduler.repeat(() -> health.timings().lookEvery(), this::review);
     }
 
     @Override
@@ -189,9 +187,8 @@ public final class Detours implements Transport {
         boolean stateless = now.nodes().isEmpty();
         Predicate<String> isThird = via -> !via.equals(node) && !via.equals(self()) && (stateless || now.isUp(via));
         List<String> fellows = now.groups()
-                .map(GroupInfo::hosts)
-                .filter(hosts -> hosts.contains(node))
-                .flatMap(List::stream)
+                .filter(group -> group.isOn(node))
+                .flatMap(group -> group.hosts().stream())
                 .distinct()
                 .filter(isThird)
                 .toList();

@@ -3,9 +3,11 @@ package io.cutline.net.health;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /**
  * What this node knows of one other. Thread-safe.
@@ -25,29 +27,37 @@ public final class Peer {
     /** It also has writes to catch up on, code to compile and caches to fill. No query should wait for it for this long. */
     public static final Duration PROBATION = Duration.ofSeconds(30);
 
+    /** A node of one core that has restarted needs about this long to compile its code, if scans leave it the time. */
+    private static final long SLOW_START_NANOS = Duration.ofMinutes(2).toNanos();
+
     /** On the lane of the requests that it is sent for, so that it needs no connection of its own and shares their fate. */
     static final Rpc<Rpc.Empty, Rpc.Empty> PROBE =
             Rpc.of("peer.echo", Rpc.Lane.QUERY, Rpc.Empty.class, Rpc.Empty.class);
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration PATIENT_PROBE_TIMEOUT = Duration.ofSeconds(15);
-    private static final long LEAST_GAP_NANOS = Duration.ofMillis(20).toNanos();
+
     private static final long SUSPECT_GAP_NANOS = Duration.ofMillis(100).toNanos();
     private static final long MOST_GAP_NANOS = Duration.ofMillis(500).toNanos();
     private static final long PROMPT_NANOS = Duration.ofMillis(40).toNanos();
     private static final int PROBES_TO_RECOVER = 3;
 
     private static final double NANOS_PER_OPEN_REQUEST = 1e6;
+    private static final double SHORT_WAIT_NANOS = 1e7;
     private static final long OVERLOADED_NANOS = Duration.ofMillis(20).toNanos();
     /** Keeps light work away from a node that has refused some, for a second or two. */
     private static final long REFUSAL_NANOS = Duration.ofMillis(100).toNanos();
 
     /** A moving mean of lost time. A bad record fades, or a node that is avoided could never clear it. */
     private static final class Delay {
-        private static final double FADE_NANOS = 1e9;
+        private final Supplier<Duration> fade;
 
         private double nanos;
         private long atNanos;
+
+        Delay(Supplier<Duration> fade) {
+            this.fade = fade;
+        }
 
         void record(long sampleNanos, long nowNanos) {
             nanos = 0.75 * nanos(nowNanos) + 0.25 * sampleNanos;
@@ -55,13 +65,18 @@ public final class Peer {
         }
 
         double nanos(long nowNanos) {
-            return nanos == 0 ? 0 : nanos * Math.exp((atNanos - nowNanos) / FADE_NANOS);
+            return nanos == 0
+                    ? 0
+                    : nanos
+                            * Math.exp(
+                                    (atNanos - nowNanos) / (double) fade.get().toNanos());
         }
     }
 
     private final String node;
     private final Transport transport;
     private final Scheduler clock;
+    private final Supplier<Timings> timings;
 
     private boolean everHeard;
     private long heardNanos;
@@ -78,15 +93,19 @@ public final class Peer {
     private boolean lagging;
     private long wellSinceNanos;
     private long straggledNanos;
+    private OptionalLong listedUpNanos = OptionalLong.empty();
+    private double slowStartTurns;
 
     private int openRequests;
     private long openWorkNanos;
     /** All of a request's time but its useful work. */
-    private final Delay delay = new Delay();
+    private final Delay delay = new Delay(Timings.DEFAULT::queueFade);
     /** The part of that which it spent waiting for a core. */
-    private final Delay queue = new Delay();
+    private final Delay queue;
 
-    Peer(String node, Transport transport, Scheduler clock) {
+    Peer(String node, Transport transport, Scheduler clock, Supplier<Timings> timings) {
+        this.timings = timings;
+        queue = new Delay(() -> timings.get().queueFade());
         this.node = node;
         this.transport = transport;
         this.clock = clock;
@@ -109,6 +128,18 @@ public final class Peer {
         return wellSinceNanos;
     }
 
+    /**
+     * A slow start, as load balancers have it: whether one more scan should pass over this node, because it was down not long ago. The
+     * share that need not rises with the square of the time. Each call counts as a scan.
+     */
+    public synchronized boolean sitsOut(long nowNanos) {
+        double progress = listedUpNanos.isEmpty()
+                ? 1
+                : (double) (nowNanos - listedUpNanos.getAsLong()) / (double) SLOW_START_NANOS;
+        slowStartTurns = slowStartTurns % 1 + Math.min(1, progress * progress);
+        return slowStartTurns < 1;
+    }
+
     /** Asking sends the probes that may clear it. */
     public boolean isSuspect() {
         synchronized (this) {
@@ -129,9 +160,13 @@ public final class Peer {
         return askedNanos.isEmpty() ? 0 : clock.nanoTime() - askedNanos.getAsLong();
     }
 
-    /** About how long one more request would wait. */
+    /**
+     * About how long one more request would wait. A long wait is soon forgotten, or after an overload all callers would crowd the one replica
+     * that they had heard well of. Among small nodes a short one lasts longer, since it tells a slow machine from a quick one.
+     */
     public synchronized double waitNanos(long nowNanos) {
-        return delay.nanos(nowNanos)
+        double lastingNanos = timings.get().areSparing() ? Math.min(queue.nanos(nowNanos), SHORT_WAIT_NANOS) : 0;
+        return Math.max(delay.nanos(nowNanos), lastingNanos)
                 + (nowNanos - askedNanos.orElse(nowNanos))
                 + openRequests * NANOS_PER_OPEN_REQUEST
                 + openWorkNanos;
@@ -151,6 +186,11 @@ public final class Peer {
 
     public synchronized boolean hasOpenRequests() {
         return openRequests > 0;
+    }
+
+    /** How long requests have lately waited for its cores. One that is down or has failed to answer will take none at all. */
+    public synchronized long queueNanosUnlessGone() {
+        return listedDown || probesOwed > 0 ? Long.MAX_VALUE : (long) queue.nanos(clock.nanoTime());
     }
 
     /** Whether requests have lately been waiting long for its cores. */
@@ -225,6 +265,7 @@ public final class Peer {
     synchronized void setListedDown(boolean down) {
         if (down != listedDown) {
             listedDown = down;
+            listedUpNanos = down ? OptionalLong.empty() : OptionalLong.of(clock.nanoTime());
             unwell();
         }
     }
@@ -243,6 +284,11 @@ public final class Peer {
 
     synchronized boolean isLate() {
         return probesOwed > 0 || (probing && clock.nanoTime() - probedNanos > promptNanos());
+    }
+
+    /** Whether a request of this age says anything about it. Behind a small node's queue it does not, and a probe would only join that. */
+    public synchronized boolean isWorthProbingAfter(long ageNanos) {
+        return !timings.get().areSparing() || ageNanos >= gapNanos();
     }
 
     /** For anyone who is waiting for it, as often as they like. */
@@ -309,6 +355,10 @@ public final class Peer {
         if (answered) {
             replied(probedNanos);
             answeredOnQueryLane();
+            if (timings.get().areSparing()) {
+                // On a small node a probe waits with the requests, and a node that is avoided gets nothing else.
+                queue.record(Math.min(heardNanos - probedNanos, MOST_GAP_NANOS), heardNanos);
+            }
             boolean prompt = heardNanos - probedNanos <= promptNanos();
             probesOwed = prompt ? Math.max(0, probesOwed - 1) : PROBES_TO_RECOVER;
         } else {
@@ -318,7 +368,10 @@ public final class Peer {
 
     /** To notice a failure much sooner than requests are served anyway would gain little. */
     private long gapNanos() {
-        return Math.clamp(4 * (long) queue.nanos(clock.nanoTime()), LEAST_GAP_NANOS, MOST_GAP_NANOS);
+        return Math.clamp(
+                4 * (long) queue.nanos(clock.nanoTime()),
+                timings.get().doubtAfter().toNanos(),
+                timings.get().longestDoubt().toNanos());
     }
 
     private long promptNanos() {

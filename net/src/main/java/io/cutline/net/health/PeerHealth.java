@@ -7,6 +7,7 @@ import io.cutline.core.wire.Added;
 import io.cutline.net.health.RoundTrips.Spread;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -37,6 +38,9 @@ public final class PeerHealth {
     private static final int ROUTINE_PINGS_PER_TICK = 5;
 
     private static final int URGENT_PINGS_PER_TICK = 10;
+
+    /** Among small nodes there is one routine ping a tick, and this many urgent ones. */
+    private static final int SPARING_URGENT_PINGS_PER_TICK = 3;
 
     private static final long WATCH_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long OPINION_NANOS = Duration.ofSeconds(2).toNanos();
@@ -93,6 +97,8 @@ public final class PeerHealth {
         Optional<Long> pausedNanos = Optional.empty();
 
         boolean takesWrites;
+        boolean votesAlongside;
+        OptionalLong askedAboutNanos = OptionalLong.empty();
         long watchedNanos;
         long pingedInTick;
 
@@ -111,6 +117,7 @@ public final class PeerHealth {
     private long lostNanos;
     private Map<String, Spread> backlogs = Map.of();
     private long ticks;
+    private volatile Timings timings = Timings.DEFAULT;
 
     public PeerHealth(Transport transport, Scheduler scheduler) {
         this.transport = new ObservedTransport(
@@ -140,7 +147,9 @@ public final class PeerHealth {
 
     public Peer peer(String node) {
         Peer known = peers.get(node);
-        return known != null ? known : peers.computeIfAbsent(node, _ -> new Peer(node, transport, scheduler));
+        return known != null
+                ? known
+                : peers.computeIfAbsent(node, _ -> new Peer(node, transport, scheduler, this::timings));
     }
 
     /** Takes each state of the metadata in turn, for the nodes that it lists as down. */
@@ -154,6 +163,12 @@ public final class PeerHealth {
             }
         }
         listed = state;
+        timings = Timings.of(state);
+    }
+
+    /** As of the last state that it has seen. */
+    public Timings timings() {
+        return timings;
     }
 
     /** Whether no node has gone down lately. A failure uses most of the time that cuts may stop for, so hand-overs wait. */
@@ -188,6 +203,7 @@ public final class PeerHealth {
     public synchronized void watchVoters(Collection<String> voters) {
         pulse.startOnce();
         voters.forEach(this::watchWrites);
+        voters.forEach(voter -> pinged(voter).ifPresent(peer -> peer.votesAlongside = true));
     }
 
     /**
@@ -419,6 +435,9 @@ public final class PeerHealth {
 
     private synchronized Pong answer(String caller, Ping ping) {
         ping.about().forEach(this::watch);
+        ping.about()
+                .forEach(node ->
+                        pinged(node).ifPresent(peer -> peer.askedAboutNanos = OptionalLong.of(scheduler.nanoTime())));
         Map<String, Spread> opinions = new TreeMap<>();
         Map<String, Integer> stalls = new TreeMap<>();
         Stream<String> troubled = watched.keySet().stream()
@@ -426,10 +445,18 @@ public final class PeerHealth {
         Stream.of(ping.about().stream(), Stream.of(caller), troubled)
                 .flatMap(Function.identity())
                 .forEach(node -> {
-                    opinions.put(node, spread(node));
+                    opinions.put(node, isOutdated(node) && ping.about().contains(node) ? Spread.UNKNOWN : spread(node));
                     stalls.put(node, stalls(node));
                 });
         return new Pong(opinions, backlogs, disk.delayNanos(), disk.isSlow(), stalls, pulse.pausedNanos());
+    }
+
+    /** Among small nodes the last pings of a peer that was prompt may be a minute old. */
+    private boolean isOutdated(String node) {
+        return timings.areSparing()
+                && pinged(node)
+                        .filter(peer -> peer.trips.isAsRecentAs(2 * OPINION_NANOS, scheduler.nanoTime()))
+                        .isEmpty();
     }
 
     private void tick() {
@@ -450,15 +477,27 @@ public final class PeerHealth {
         watched.keySet().forEach(node -> backlogs.put(node, writeSpread(node)));
         backlogs.values().removeIf(spread -> spread.lowNanos() < BACKLOG_NANOS);
         Predicate<Pinged> urgent = peer -> !peer.questions.isEmpty()
+                || (timings.areSparing() && now - peer.askedAboutNanos.orElse(now - OPINION_NANOS) < OPINION_NANOS)
                 || peer.trips.isInDoubt(now)
                 || (peer.takesWrites && (peer.writeTrips.isInDoubt(now) || disk.isSlow()));
-        return Stream.concat(
-                        longestUnpinged(urgent, URGENT_PINGS_PER_TICK).stream(),
-                        longestUnpinged(urgent.negate(), ROUTINE_PINGS_PER_TICK).stream())
+        return turns(urgent)
                 .flatMap(peer -> peer.takesWrites
                         ? Stream.of(preparePing(peer, now), prepareWritePing(peer, now))
                         : Stream.of(preparePing(peer, now)))
                 .toList();
+    }
+
+    private Stream<Pinged> turns(Predicate<Pinged> urgent) {
+        if (!timings.areSparing()) {
+            return Stream.concat(
+                    longestUnpinged(urgent, URGENT_PINGS_PER_TICK).stream(),
+                    longestUnpinged(urgent.negate(), ROUTINE_PINGS_PER_TICK).stream());
+        }
+        // Fellow voters are few and matter most, so they have every second tick to themselves.
+        boolean fellows = ticks % 2 == 0;
+        return Stream.concat(
+                longestUnpinged(urgent, SPARING_URGENT_PINGS_PER_TICK).stream(),
+                longestUnpinged(urgent.negate().and(peer -> peer.votesAlongside == fellows), 1).stream());
     }
 
     private List<Pinged> longestUnpinged(Predicate<Pinged> among, int count) {

@@ -78,7 +78,11 @@ final class RoundTrips {
     /** Among those that are no longer kept, the first of an unbroken row that had not been answered by then. */
     private Optional<Ping> firstUnanswered = Optional.empty();
 
+    /** The spread, while it cannot change before the next ping. */
+    private Optional<Spread> settled = Optional.empty();
+
     Ping sent(long nowNanos) {
+        settled = Optional.empty();
         pings.addLast(new Ping(nowNanos));
         if (pings.size() > KEPT) {
             Ping dropped = pings.removeFirst();
@@ -90,7 +94,9 @@ final class RoundTrips {
     }
 
     Spread spread(long nowNanos) {
-        // Every tick asks this of every peer.
+        if (settled.isPresent()) {
+            return settled.get();
+        }
         long[] sorted = new long[pings.size()];
         int count = 0;
         int answers = 0;
@@ -104,9 +110,11 @@ final class RoundTrips {
         long silentNanos = answers > 0
                 ? 0
                 : firstUnanswered.map(ping -> ping.silenceNanos(nowNanos)).orElse(0L);
-        return new Spread(
+        Spread spread = new Spread(
                 Math.max(silentNanos, sorted.length < MOST ? 0 : sorted[sorted.length - MOST]),
                 answers >= FEWEST_ANSWERS ? sorted[sorted.length - 2] : NEVER_NANOS);
+        settled = answers == count ? Optional.of(spread) : Optional.empty();
+        return spread;
     }
 
     /** By how much a ping that was answered took longer than the fastest. */
@@ -121,6 +129,11 @@ final class RoundTrips {
     /** Whether more pings would soon tell something new. */
     boolean isInDoubt(long nowNanos) {
         return pings.size() < FEWEST_ANSWERS || pings.stream().anyMatch(ping -> ping.nanos(nowNanos) > PROMPT_NANOS);
+    }
+
+    /** Whether enough of the pings were sent within this time for the spread to show a change. */
+    boolean isAsRecentAs(long nanos, long nowNanos) {
+        return pings.stream().filter(ping -> nowNanos - ping.sentNanos <= nanos).count() >= FEWEST_ANSWERS;
     }
 
     /** Whether the last ping to have ended was not answered. */

@@ -22,7 +22,10 @@ import java.util.function.Function;
  * scheduler's thread, where the handler and all callbacks run too.
  */
 public final class StreamingCall<Q, T> {
-    /** How long a part waits for others to travel with. */
+    /**
+     * How long a part waits for others to travel with, at least. One that comes late waits for twice as long as it took, so that an answer
+     * which dribbles in costs few calls.
+     */
     private static final Duration LINGER = Duration.ofMillis(20);
 
     /** A node with nothing to say says so this often, which tells it from one that has failed. */
@@ -94,19 +97,27 @@ public final class StreamingCall<Q, T> {
         private final List<byte[]> parts = new ArrayList<>();
         private CompletableFuture<Parts> awaited = CompletableFuture.completedFuture(null);
         private Scheduler.Timer timer = () -> {};
+        private final long beganNanos = scheduler.nanoTime();
+        private long quietUntilNanos;
         private boolean ended;
 
         CompletableFuture<Parts> next() {
             awaited = new CompletableFuture<>();
-            sendAfter(ended ? Duration.ZERO : parts.isEmpty() ? MAX_QUIET : LINGER);
+            sendAfter(ended ? Duration.ZERO : parts.isEmpty() ? MAX_QUIET : linger());
+            quietUntilNanos = scheduler.nanoTime() + MAX_QUIET.toNanos();
             return awaited;
         }
 
         void add(T part) {
             parts.add(codec.encode(part));
             if (parts.size() == 1 && !awaited.isDone()) {
-                sendAfter(LINGER);
+                sendAfter(Duration.ofNanos(Math.min(linger().toNanos(), quietUntilNanos - scheduler.nanoTime())));
             }
+        }
+
+        private Duration linger() {
+            return Duration.ofNanos(
+                    Math.clamp(2 * (scheduler.nanoTime() - beganNanos), LINGER.toNanos(), MAX_QUIET.toNanos()));
         }
 
         void end() {
