@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 final class Assembler {
     private static final Logger LOG = LoggerFactory.getLogger(Assembler.class);
 
-    /** Clocks are probed at each tick, and a round starts at every second one. */
-    static final Duration TICK = Duration.ofMillis(50);
+    /** Time for probes after the instant. By the beat that publishes the cut, healthy followers have applied what it holds. */
+    private static final long ASK_AFTER_NANOS = Duration.ofMillis(150).toNanos();
 
     /**
      * How long cuts wait for a silent group before they leave its index out. An election takes less. A connection that has
@@ -83,7 +83,8 @@ final class Assembler {
     private CompletableFuture<ClusterState> catalogCaughtUp;
 
     private final long beganNanos;
-    private long publishedInstant;
+    private long lastInstant;
+ private long publishedInstant;
     /** When a round last got an answer that left it whole. */
     private long gotWholeNanos;
 
@@ -99,7 +100,8 @@ final class Assembler {
         this.ledger = Ledger.read(metadataBlob.current()).resumedIn(metadataBlob.cutIds());
         this.catalogCaughtUp = catalog.sync();
         this.beganNanos = scheduler.nanoTime();
-        this.publishedInstant = beganNanos;
+        this.lastInstant = beganNanos;
+ this.publishedInstant = beganNanos;
         this.gotWholeNanos = beganNanos;
     }
 
@@ -112,24 +114,26 @@ final class Assembler {
         ClusterState state = catalog.state();
         long now = scheduler.nanoTime();
         rounds.removeIf(round -> now - round.instant() > CutCalls.ROUND_LIMIT.toNanos());
-        if (ticks++ % 2 == 0) {
-            // Until it has caught up, its version could be below that of an earlier assembler's cuts.
-            unasked.addLast(new Round(now, caughtUp ? state.version() : 0));
+        Timings timings = Timings.of(state);
+        long beatNanos = timings.beat().toNanos();
+        if (ticks++ % timings.beatsPerCut() == 0) {
+            // The instant lies between the replies to this beat and the next beat, so that those two bracket it.
+            lastInstant = Math.max(now + beatNanos * 4 / 5, lastInstant + 1);
+ // Until it has caught up, its version could be below that of an earlier assembler's cuts.
+            unasked.addLast(new Round(lastInstant, caughtUp ? state.version() : 0));
             agreeOnLosses(state);
         }
         // A cluster that is forming has enough to do, and no cuts to make.
         List<String> nodes = openIndices(state).isEmpty()
                 ? List.of()
                 : List.copyOf(state.nodes().keySet());
-        branches.probe(
-                nodes,
-                new CutCalls.Troubles(
-                        silentGroups(state, now), lostEpochs(state), new LinkedHashSet<>(unprovenGroups)));
+        
         while (!unasked.isEmpty()
                 && now - unasked.getFirst().instant()
-                        >= Timings.of(state).askAfter().toNanos()) {
+                        >= ASK_AFTER_NANOS) {
             ask(nodes, unasked.removeFirst());
         }
+        branches.beat(nodes, new CutCalls.Troubles(silentGroups(state, now), lostEpochs(state), new LinkedHashSet<>(unprovenGroups)), beatNanos * 7 / 10);
         publishNewest();
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import io.cutline.net.state.Timings;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.net.health.Peer;
@@ -22,8 +23,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * One node's dealings with those below it in the tree, be it the assembler or a relay. Each call names the nodes that
- * it is for, so a relay has no state that anyone else relies on. Runs only on the scheduler's thread.
+ * One node's dealings with those below it in the tree, be it the assembler or a relay. Questions and cuts go with the next beat, which is
+ * also the probe of a clock. Each names the nodes that it is for, so a relay has no state that anyone else relies on. Runs only on the scheduler's thread.
  *
  * <p>A relay turns a bracket on its own clock into one on each child's, by its own probes. So a leader is asked the same
  * question as if the assembler had probed it, with a wider bracket, and a relay that fails can only lose answers.
@@ -44,7 +45,7 @@ final class Branches {
     private final Catalog catalog;
     private final Tree tree;
 
-    private final StreamingCall<CutCalls.Question, CutCalls.Answers> relayed;
+    private Timings timings = Timings.DEFAULT;
     private final Map<String, Link> links = new ConcurrentHashMap<>();
     private final List<Inquiry> inquiries = new ArrayList<>();
 
@@ -53,15 +54,14 @@ final class Branches {
             Scheduler scheduler,
             PeerHealth health,
             Catalog catalog,
-            Tree tree,
-            StreamingCall.Handler<CutCalls.Question, CutCalls.Answers> relay) {
+            Tree tree) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.health = health;
         this.catalog = catalog;
         this.tree = tree;
 
-        relayed = new StreamingCall<>(transport, scheduler, CutCalls.ASK_BRANCH, relay);
+        
     }
 
     private List<Tree.Branch> branches(List<String> nodes) {
@@ -168,12 +168,21 @@ final class Branches {
         rivals.forEach(link -> link.compareWithRivals(bestNanos, now));
     }
 
-    void probe(List<String> nodes, CutCalls.Troubles troubles) {
+    /** For a node that may come to assemble: probes the heads alone, so that its first round would find readings and connections. */
+    void standBy(List<String> nodes) {
+        branches(nodes).forEach(branch -> send(branch.head(), Optional.empty(), List.of(), 0, Long.MAX_VALUE / 8));
+        forgetUnprobed();
+    }
+
+    /** Sends each child its beat. Completes when all that are not silent have replied, which they do within about {@code waitNanos}. */
+    CompletableFuture<?> beat(List<String> nodes, CutCalls.Troubles troubles, long waitNanos) {
+        timings = Timings.of(catalog.state());
         long now = scheduler.nanoTime();
+        inquiries.removeIf(inquiry -> inquiry.pursue(now));
 
         List<Tree.Branch> branches = branches(nodes);
         List<Link> siblings = branches.stream()
-                .map(branch -> links.computeIfAbsent(branch.head(), _ -> new Link(now)))
+                .map(branch -> link(branch.head()))
                 .toList();
         // If no sibling is prompt the trouble is likely here, and no deputy would do better.
         boolean judging = siblings.stream().anyMatch(Link::isPrompt)
@@ -181,52 +190,46 @@ final class Branches {
         Map<String, List<String>> belowFitHeads = belowHeadsFitSoon(nodes);
         long bestNanos = siblings.stream().mapToLong(Link::roundTripNanos).min().orElse(0);
 
-        for (Tree.Branch branch : branches) {
+        List<CompletableFuture<?>> replies = new ArrayList<>();
+ for (Tree.Branch branch : branches) {
             Link link = links.get(branch.head());
             if (judging && link.isLate()) {
                 health.peer(branch.head()).unwell();
             }
-            link.probing(now);
-            long sent = scheduler.nanoTime();
-            transport
-                    .call(
-                            branch.head(),
-                            CutCalls.PROBE,
-                            new CutCalls.Probe(troubles, belowFitHeads.getOrDefault(branch.head(), branch.below())),
-                            CutCalls.ROUND_LIMIT)
-                    .thenAccept(reading -> {
-                        long received = scheduler.nanoTime();
-                        scheduler.execute(() -> link.answered(sent, received, reading, bestNanos));
-                    });
-        }
-        tree.branches(nodes).forEach(branch -> compareRivals(branch, now));
-        links.values().removeIf(link -> now - link.probedNanos() > CutCalls.ROUND_LIMIT.toNanos());
-        inquiries.removeIf(inquiry -> inquiry.pursue(scheduler.nanoTime()));
-    }
-
-    /** Asks about an instant at which this node's clock read from {@code early} to {@code late}. Completes when no more will come. */
-    CompletableFuture<Void> ask(List<String> nodes, long early, long late, Consumer<CutCalls.Answers> answers) {
-        List<CompletableFuture<Void>> all = new ArrayList<>();
-        long now = scheduler.nanoTime();
-        for (Tree.Branch branch : branches(nodes)) {
-            var inquiry = new Inquiry(
-                    early, late, now, () -> clock(branch), (bracket, heard) -> ask(branch, bracket, heard), answers);
-            all.add(inquiry.done());
-            if (!inquiry.pursue(now)) {
-                inquiries.add(inquiry);
+            CompletableFuture<?> reply = send(branch.head(), Optional.of(troubles), belowFitHeads.getOrDefault(branch.head(), branch.below()), waitNanos, bestNanos);
+            if (!link.isSilent()) {
+                replies.add(reply);
             }
         }
-        return CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new));
+        tree.branches(nodes).forEach(branch -> compareRivals(branch, now));
+        forgetUnprobed();
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Void> ask(
-            Tree.Branch branch, CutCalls.Bracket bracket, Consumer<CutCalls.Answers> answers) {
-        return branch.below().isEmpty()
-                ? transport
-                        .call(branch.head(), CutCalls.ASK, bracket, CutCalls.ROUND_LIMIT)
-                        .thenAcceptAsync(answers, scheduler)
-                : relayed.call(
-                        branch.head(), new CutCalls.Question(bracket, branch.below()), CutCalls.ROUND_LIMIT, answers);
+    private Link link(String node) {
+        return links.computeIfAbsent(node, _ -> new Link(scheduler.nanoTime(), () -> timings));
+    }
+
+    private void forgetUnprobed() {
+        links.values().removeIf(link -> scheduler.nanoTime() - link.probedNanos() > CutCalls.ROUND_LIMIT.toNanos());
+    }
+
+    private CompletableFuture<?> send(String node, Optional<CutCalls.Troubles> troubles, List<String> below, long waitNanos, long bestNanos) {
+        Link link = link(node);
+        long sent = scheduler.nanoTime();
+        CutCalls.Beat beat = link.nextBeat(troubles, below, waitNanos, sent);
+        return transport.call(node, CutCalls.BEAT, beat, CutCalls.ROUND_LIMIT).thenCompose(echo -> {
+            long received = scheduler.nanoTime();
+            return CompletableFuture.runAsync(() -> link.answered(beat, sent, received, echo, bestNanos), scheduler);
+        });
+    }
+
+    /** Asks about an instant at which this node's clock read from {@code early} to {@code late}. */
+    void ask(List<String> nodes, long early, long late, Consumer<CutCalls.Answers> answers) {
+        for (Tree.Branch branch : branches(nodes)) {
+            Inquiry.Call call = (bracket, heard) -> link(branch.head()).ask(new CutCalls.Question(bracket, branch.below()), heard, scheduler.nanoTime());
+            inquiries.add(new Inquiry(early, late, scheduler.nanoTime(), () -> clock(branch), call, answers));
+        }
     }
 
     /** This node's clock read {@code beforeNanos} no later than the cut's instant. */
@@ -234,11 +237,7 @@ final class Branches {
         for (Tree.Branch branch : branches(nodes)) {
             clock(branch)
                     .flatMap(clock -> clock.lastBefore(beforeNanos))
-                    .ifPresent(before -> transport.call(
-                            branch.head(),
-                            CutCalls.PUBLISH,
-                            new CutCalls.Publication(cut, before, branch.below()),
-                            CutCalls.ROUND_LIMIT));
+                    .ifPresent(before -> link(branch.head()).publish(new CutCalls.Publication(cut, before, branch.below())));
         }
     }
 

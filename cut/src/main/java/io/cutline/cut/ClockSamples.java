@@ -33,21 +33,25 @@ final class ClockSamples {
     /** How much wider than the tightest bounds a forecast may be. A leader's hold has room for that. */
     private static final long STEADY_NANOS = Duration.ofMillis(150).toNanos();
 
-    /** The node read its clock at some moment from {@code sent} to {@code received}, by the parent's. */
-    private record Sample(long sent, long received, Reading reading) {
+    /**
+     * The node read its clock twice from {@code sent} to {@code received}, by the parent's: {@code heldNanos} before the reading, and at it.
+     * The first bounds it from above and the second from below, so the time between them widens nothing.
+     */
+    private record Sample(long sent, long received, Reading reading, long heldNanos) {
         Bracket carriedTo(long early, long late) {
             long drift = Math.max(Math.abs(late - sent), Math.abs(early - received)) / DRIFT_DIVISOR + 1;
             return new Bracket(
                     reading.clock(),
                     reading.nanos() + (early - received) - drift,
-                    reading.nanos() + (late - sent) + drift);
+                    reading.nanos() - heldNanos + (late - sent) + drift);
         }
     }
 
     private final Deque<Sample> samples = new ArrayDeque<>();
 
-    void add(long sentNanos, long receivedNanos, Reading reading) {
-        samples.addLast(new Sample(sentNanos, receivedNanos, reading));
+    void add(long sentNanos, long receivedNanos, Reading reading, long heldNanos) {
+        // A clock that jumped in between would pass for the tightest of all.
+        samples.addLast(new Sample(sentNanos, receivedNanos, reading, heldNanos < receivedNanos - sentNanos ? heldNanos : 0));
         while (receivedNanos - samples.getFirst().received() > KEEP_NANOS) {
             samples.removeFirst();
         }

@@ -1,5 +1,7 @@
 package io.cutline.cut;
 
+import java.util.LinkedHashMap;
+import java.util.Optional;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
@@ -13,18 +15,29 @@ import java.util.UUID;
 final class CutCalls {
     static final Duration ROUND_LIMIT = Duration.ofSeconds(4);
 
-    static final Rpc<Probe, Reading> PROBE = Rpc.of("cut.probe", Rpc.Lane.CONTROL, Probe.class, Reading.class);
-    static final Rpc<Bracket, Answers> ASK = Rpc.of("cut.ask", Rpc.Lane.CONTROL, Bracket.class, Answers.class);
-    static final Rpc<Question, Answers> ASK_BRANCH =
-            Rpc.of("cut.askBranch", Rpc.Lane.CONTROL, Question.class, Answers.class);
-    static final Rpc<Publication, Rpc.Empty> PUBLISH =
-            Rpc.of("cut.publish", Rpc.Lane.CONTROL, Publication.class, Rpc.Empty.class);
+    static final Rpc<Beat, Echo> BEAT = Rpc.of("cut.beat", Rpc.Lane.CONTROL, Beat.class, Echo.class);
     static final Rpc<Retain, Rpc.Empty> RETAIN = Rpc.of("cut.retain", Rpc.Lane.WRITE, Retain.class, Rpc.Empty.class);
 
     private CutCalls() {}
 
-    /** Asks for a clock reading. The receiver then probes the nodes {@code below} it. */
-    record Probe(Troubles troubles, List<String> below) {}
+    /**
+     * All that a node has to say to a child in the tree, and a probe of its clock. The receiver then sends one to its own children, among the
+     * nodes {@code below} it.
+     *
+     * @param troubles absent from a voter that does not assemble, and only keeps its readings fresh
+     * @param waitNanos how long the reply may wait for answers
+     */
+    record Beat(Optional<Troubles> troubles, List<String> below, List<Question> questions, List<Publication> publications, long waitNanos) {}
+
+    /**
+     * @param reading taken as the reply left
+     * @param heldNanos how much earlier, by the same clock, the beat had arrived
+     * @param answered for questions of this beat or of earlier ones
+     */
+    record Echo(Reading reading, long heldNanos, List<Answered> answered) {}
+
+    /** They hold at any instant at which the sender's clock was within the bracket, whoever asked about it. */
+    record Answered(Bracket bracket, Answers answers) {}
 
     /**
      * What keeps cuts from coming.
@@ -69,11 +82,21 @@ final class CutCalls {
     /** For the receiver, and through it for the nodes {@code below}. */
     record Question(Bracket bracket, List<String> below) {}
 
-    /** By group, the numbers that one node vouches for, the newest that it has, and the entries behind both. */
+    /** By group, the numbers that its leader vouches for, the newest that it has, and the entries behind both. */
     record Answers(
             Map<UUID, Cut.Numbers> groups,
             Map<UUID, Cut.Numbers> newest,
-            @Added(tag = 0, skippable = true) Map<UUID, Timeline.Origin> origins) {}
+            @Added(tag = 0, skippable = true) Map<UUID, Timeline.Origin> origins) {
+        static Answers together(List<Answers> parts) {
+            Answers all = new Answers(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
+            for (Answers part : parts) {
+                all.groups.putAll(part.groups);
+                all.newest.putAll(part.newest);
+                all.origins.putAll(part.origins);
+            }
+            return all;
+        }
+    }
 
     /** {@code before} was read on the receiver's own clock before the cut's instant, and dates the cut there. */
     record Publication(Cut cut, Reading before, List<String> below) {}

@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import io.cutline.net.state.ClusterState;
 import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.Timeline;
@@ -32,7 +33,8 @@ import java.util.random.RandomGenerator;
 /** One node's part in cuts. It answers the assembler, is the assembler while it leads the metadata, and serves queries. */
 public final class CutService implements Cuts {
     private static final Duration MAX_VISIBILITY_WAIT = Duration.ofSeconds(5);
-    private static final CompletableFuture<Rpc.Empty> DONE = CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
+    private static final Duration STAND_BY_EVERY = Duration.ofMillis(500);
+ private static final CompletableFuture<Rpc.Empty> DONE = CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
 
     private final Transport transport;
     private final Scheduler scheduler;
@@ -43,7 +45,8 @@ public final class CutService implements Cuts {
     private final RecentCuts recent;
     private final CutRetention retention;
     private final Branches branches;
-    private final Arrivals arrivals;
+    private final Echoes echoes;
+ private final Arrivals arrivals;
     private final CheckedShards checkedShards;
     private final long clock;
     private volatile Set<UUID> unprovenGroups = Set.of();
@@ -79,7 +82,8 @@ public final class CutService implements Cuts {
         this.board = new CutBoard(scheduler, catalog);
         this.recent = new RecentCuts(transport, scheduler, catalog, board, tree);
         this.retention = new CutRetention(transport, scheduler, catalog, shards, board, recent, tree);
-        this.branches = new Branches(transport, scheduler, health, catalog, tree, this::relay);
+        this.branches = new Branches(transport, scheduler, health, catalog, tree);
+ this.echoes = new Echoes(scheduler);
         this.arrivals = new Arrivals(transport, scheduler, catalog, board, tree);
         this.checkedShards = new CheckedShards(shards, catalog, board);
         this.clock = random.nextLong();
@@ -92,28 +96,15 @@ public final class CutService implements Cuts {
 
     /** Runs until the scheduler stops. */
     public void start() {
-        transport.serve(CutCalls.PROBE, (_, probe) -> {
-            board.noteTroubles(probe.troubles());
-            unprovenGroups = probe.troubles().unprovenGroups();
-            if (!probe.below().isEmpty()) {
-                scheduler.execute(() -> branches.probe(probe.below(), probe.troubles()));
-            }
-            return CompletableFuture.completedFuture(
-                    new CutCalls.Reading(clock, scheduler.nanoTime(), branches.onwardNanos(probe.below())));
-        });
-        transport.serve(CutCalls.ASK, (_, bracket) -> answer(bracket));
-        transport.serve(CutCalls.PUBLISH, (_, published) -> {
-            if (published.before().clock() == clock) {
-                scheduler.execute(() -> {
-                    DatedCut dated =
-                            new DatedCut(published.cut(), published.before().nanos());
-                    checkedShards.note(dated);
-                    branches.publish(published.below(), dated.cut(), dated.beforeNanos());
-                    recent.add(dated);
-                    board.add(dated);
-                });
-            }
-            return DONE;
+        transport.serve(CutCalls.BEAT, (parent, beat) -> {
+            long arrivedNanos = scheduler.nanoTime();
+            return CompletableFuture.completedFuture(beat)
+                    .thenComposeAsync(_ -> hear(parent, beat), scheduler)
+                    .thenApply(answered -> {
+                        long onwardNanos = branches.onwardNanos(beat.below());
+                        long now = scheduler.nanoTime();
+                        return new CutCalls.Echo(new CutCalls.Reading(clock, now, onwardNanos), now - arrivedNanos, answered);
+                    });
         });
         transport.serve(CutCalls.RETAIN, (from, retain) -> {
             scheduler.execute(() -> retention.hear(from, retain));
@@ -123,7 +114,8 @@ public final class CutService implements Cuts {
         arrivals.serve();
         recent.serve();
         scheduler.repeat(() -> Timings.of(catalog.state()).beat(), this::tick);
-        scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
+        scheduler.repeat(STAND_BY_EVERY, this::standBy);
+ scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
         scheduler.repeat(CheckedShards.REVIEW_EVERY, checkedShards::review);
     }
 
@@ -148,14 +140,39 @@ public final class CutService implements Cuts {
         assembler.ifPresent(Assembler::tick);
     }
 
-    private CompletableFuture<Void> relay(CutCalls.Question question, Consumer<CutCalls.Answers> answers) {
-        CutCalls.Bracket bracket = question.bracket();
-        if (bracket.clock() != clock) {
-            return CompletableFuture.completedFuture(null);
+    private void standBy() {
+        ClusterState state = catalog.state();
+        if (assembler.isEmpty() && state.metadata().members().contains(transport.self()) && state.indices().values().stream().anyMatch(IndexInfo::open)) {
+            branches.standBy(List.copyOf(state.nodes().keySet()));
         }
-        return CompletableFuture.allOf(
-                answer(bracket).thenAcceptAsync(answers, scheduler),
-                branches.ask(question.below(), bracket.early(), bracket.late(), answers));
+    }
+
+    private CompletableFuture<List<CutCalls.Answered>> hear(String parent, CutCalls.Beat beat) {
+        if (beat.troubles().isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        CutCalls.Troubles troubles = beat.troubles().get();
+        board.noteTroubles(troubles);
+        unprovenGroups = troubles.unprovenGroups();
+        List<CutCalls.Publication> publications = beat.publications().stream().filter(each -> each.before().clock() == clock).toList();
+        publications.forEach(each -> branches.publish(each.below(), each.cut(), each.before().nanos()));
+        beat.questions().stream().filter(question -> question.bracket().clock() == clock).forEach(question -> ask(parent, question));
+        CompletableFuture<?> replies = beat.below().isEmpty() ? DONE : branches.beat(beat.below(), troubles, beat.waitNanos() * 3 / 4);
+        publications.forEach(each -> accept(new DatedCut(each.cut(), each.before().nanos())));
+        return echoes.collect(parent, replies, Duration.ofNanos(beat.waitNanos()));
+    }
+
+    private void accept(DatedCut dated) {
+        checkedShards.note(dated);
+        recent.add(dated);
+        board.add(dated);
+    }
+
+    private void ask(String parent, CutCalls.Question question) {
+        CutCalls.Bracket bracket = question.bracket();
+        Consumer<CutCalls.Answers> upward = answers -> echoes.add(parent, bracket, answers);
+        echoes.await(parent, answer(bracket).thenAcceptAsync(upward, scheduler));
+        branches.ask(question.below(), bracket.early(), bracket.late(), upward);
     }
 
     private CompletableFuture<CutCalls.Answers> answer(CutCalls.Bracket bracket) {

@@ -15,11 +15,10 @@ import java.util.function.Supplier;
  */
 final class Inquiry {
     interface Call {
-        /** Completes when no more answers will come. */
-        CompletableFuture<Void> ask(Bracket bracket, Consumer<Answers> answers);
+        void ask(Bracket bracket, Consumer<Answers> answers);
     }
 
-    private record Forecast(Bracket bracket, CompletableFuture<Void> answered) {}
+    
 
     private final long early;
     private final long late;
@@ -28,8 +27,8 @@ final class Inquiry {
     private final Call call;
     private final Consumer<Answers> answers;
     private final CompletableFuture<Void> borneOut = new CompletableFuture<>();
-    private final CompletableFuture<Void> done = new CompletableFuture<>();
-    private Optional<Forecast> forecast = Optional.empty();
+    
+    private Optional<Bracket> forecast = Optional.empty();
 
     /** At the instant, this node's clock read from {@code early} to {@code late}. */
     Inquiry(
@@ -47,34 +46,31 @@ final class Inquiry {
         this.answers = answers;
     }
 
-    /** Completes when no more answers will come. */
-    CompletableFuture<Void> done() {
-        return done;
-    }
+    
 
     /** True when nothing is left to ask. */
     boolean pursue(long nowNanos) {
         if (nowNanos - sinceNanos > CutCalls.ROUND_LIMIT.toNanos()) {
-            done.complete(null);
             return true;
         }
         Optional<Bracket> bracket = clock.get().flatMap(samples -> samples.bracket(early, late));
         bracket.ifPresentOrElse(
-                proven -> answersFor(proven).whenComplete((_, _) -> done.complete(null)),
+                this::settle,
                 () -> forecast = forecast.or(this::askAhead));
         return bracket.isPresent();
     }
 
-    private Optional<Forecast> askAhead() {
-        return clock.get()
-                .flatMap(samples -> samples.forecast(early, late))
-                .map(likely ->
-                        new Forecast(likely, call.ask(likely, heard -> borneOut.thenRun(() -> answers.accept(heard)))));
+    private Optional<Bracket> askAhead() {
+        Optional<Bracket> likely = clock.get().flatMap(samples -> samples.forecast(early, late));
+        likely.ifPresent(bracket -> call.ask(bracket, heard -> borneOut.thenRun(() -> answers.accept(heard))));
+        return likely;
     }
 
-    private CompletableFuture<Void> answersFor(Bracket proven) {
-        Optional<Forecast> good = forecast.filter(asked -> asked.bracket().contains(proven));
-        good.ifPresent(_ -> borneOut.complete(null));
-        return good.map(Forecast::answered).orElseGet(() -> call.ask(proven, answers));
+    private void settle(Bracket proven) {
+        if (forecast.filter(asked -> asked.contains(proven)).isPresent()) {
+            borneOut.complete(null);
+        } else {
+            call.ask(proven, answers);
+        }
     }
 }

@@ -1,21 +1,33 @@
 package io.cutline.cut;
 
+import io.cutline.net.state.Timings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import io.cutline.net.health.Peer;
 import java.time.Duration;
 
-/** What a node knows of one child in the tree: its clock, and how promptly it gives readings of that. */
+/** What a node knows of one child in the tree: its clock, how promptly it gives readings of that, and what the next beat is to tell it. */
 final class Link {
-    /** Counted in probes and not in time, so that a pause of this node is not blamed on its children. */
-    private static final int LATE_PROBES = 10;
-
-    private static final long PROMPT_NANOS = Duration.ofMillis(20).toNanos();
+    private static final Duration LATE_AFTER = Duration.ofMillis(500);
+    private static final int FEWEST_LATE_PROBES = 4;
 
     /** More than lies between zones, and less than would widen brackets beyond what a leader holds its writes for. */
     private static final long CUT_OFF_NANOS = Duration.ofMillis(150).toNanos();
 
     private static final long STALE_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private record Asked(CutCalls.Bracket bracket, Consumer<CutCalls.Answers> listener, long atNanos) {}
+
     private final ClockSamples clock = new ClockSamples();
+    private final Supplier<Timings> timings;
+    private final List<CutCalls.Question> questions = new ArrayList<>();
+    private final List<CutCalls.Publication> publications = new ArrayList<>();
+    private final Deque<Asked> asked = new ArrayDeque<>();
     private volatile long probedNanos;
     private long roundTripNanos = Duration.ofSeconds(1).toNanos();
     private int probesSincePrompt;
@@ -27,7 +39,8 @@ final class Link {
     private int readingsCutOff;
     private long passedOverUntilNanos;
 
-    Link(long nowNanos) {
+    Link(long nowNanos, Supplier<Timings> timings) {
+ this.timings = timings;
         probedNanos = nowNanos;
         passedOverUntilNanos = nowNanos;
     }
@@ -58,41 +71,71 @@ final class Link {
         return nowNanos - probedNanos > STALE_NANOS;
     }
 
-    void probing(long nowNanos) {
+    /** Counted in probes and not in time, so that a pause of this node is not blamed on its children. */
+    private int lateProbes() {
+        return (int) Math.max(FEWEST_LATE_PROBES, LATE_AFTER.toNanos() / timings.get().beat().toNanos());
+    }
+
+    void ask(CutCalls.Question question, Consumer<CutCalls.Answers> listener, long nowNanos) {
+        questions.add(question);
+        asked.addLast(new Asked(question.bracket(), listener, nowNanos));
+        while (nowNanos - asked.getFirst().atNanos() > CutCalls.ROUND_LIMIT.toNanos()) {
+            asked.removeFirst();
+        }
+    }
+
+    void publish(CutCalls.Publication publication) {
+        publications.add(publication);
+    }
+
+    CutCalls.Beat nextBeat(Optional<CutCalls.Troubles> troubles, List<String> below, long waitNanos, long nowNanos) {
+        probing(waitNanos, nowNanos);
+        var beat = new CutCalls.Beat(troubles, below, List.copyOf(questions), List.copyOf(publications), waitNanos);
+        questions.clear();
+        publications.clear();
+        return beat;
+    }
+
+    private void probing(long waitNanos, long nowNanos) {
         if (isStale(nowNanos)) {
             probesSinceAnswer = 0;
         }
-        lagNanos = Math.max(lagNanos(nowNanos), probesSinceAnswer++ * Assembler.TICK.toNanos());
-        silent = probesSinceAnswer > LATE_PROBES;
+        lagNanos = Math.max(lagNanos(nowNanos), probesSinceAnswer++ * timings.get().beat().toNanos() - waitNanos);
+        silent = probesSinceAnswer > lateProbes();
         probedNanos = nowNanos;
-        probesSincePrompt = Math.min(probesSincePrompt + 1, LATE_PROBES);
+        probesSincePrompt = Math.min(probesSincePrompt + 1, lateProbes());
     }
 
     /** A slow head widens the brackets of all below it, so it counts as silent unless its siblings are as slow. */
-    void answered(long sentNanos, long receivedNanos, CutCalls.Reading reading, long siblingsBestNanos) {
-        clock.add(sentNanos, receivedNanos, reading);
-        roundTripNanos = receivedNanos - sentNanos;
+    void answered(CutCalls.Beat beat, long sentNanos, long receivedNanos, CutCalls.Echo echo, long siblingsBestNanos) {
+        CutCalls.Reading reading = echo.reading();
+        clock.add(sentNanos, receivedNanos, reading, echo.heldNanos());
+        roundTripNanos = Math.max(0, receivedNanos - sentNanos - Math.min(echo.heldNanos(), beat.waitNanos()));
         lagNanos = roundTripNanos;
         probesSinceAnswer = 0;
         if (keepsUpWith(siblingsBestNanos)) {
             probesSincePrompt = 0;
         }
         readingsCutOff = reading.onwardNanos() > CUT_OFF_NANOS + 4 * roundTripNanos ? readingsCutOff + 1 : 0;
-        if (readingsCutOff >= LATE_PROBES / 2) {
+        if (readingsCutOff >= lateProbes() / 2) {
             passOver(receivedNanos);
+        }
+        for (CutCalls.Answered answered : echo.answered()) {
+            asked.stream().filter(question -> question.bracket().equals(answered.bracket())).toList()
+                    .forEach(question -> question.listener().accept(answered.answers()));
         }
     }
 
     /** Judges it by the best of those that could relay to the same branch, which may all be far slower than its siblings. */
     void compareWithRivals(long bestLagNanos, long nowNanos) {
-        probesOutpaced = keepsUpWith(bestLagNanos) ? 0 : Math.min(probesOutpaced + 1, LATE_PROBES);
-        if (probesOutpaced == LATE_PROBES) {
+        probesOutpaced = keepsUpWith(bestLagNanos) ? 0 : Math.min(probesOutpaced + 1, lateProbes());
+        if (probesOutpaced == lateProbes()) {
             passOver(nowNanos);
         }
     }
 
     private boolean keepsUpWith(long bestNanos) {
-        return lagNanos < PROMPT_NANOS + 4 * bestNanos;
+        return lagNanos < timings.get().jitter().toNanos() + 4 * bestNanos;
     }
 
     private void passOver(long nowNanos) {
@@ -106,10 +149,10 @@ final class Link {
 
     /** With a margin, so that children which fall silent together, or come back together, are not judged by each other. */
     boolean isPrompt() {
-        return probesSincePrompt < LATE_PROBES / 2;
+        return probesSincePrompt < lateProbes() / 2;
     }
 
     boolean isLate() {
-        return probesSincePrompt >= LATE_PROBES;
+        return probesSincePrompt >= lateProbes();
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import io.cutline.net.state.Timings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cut.CutCalls.Answers;
@@ -83,34 +84,32 @@ class InquiryTest {
                     this::ask,
                     answer -> counted.add(questions.get(answer)));
             while (!inquiry.pursue(sim.nowNanos())) {
-                probeFor(Assembler.TICK);
+                probeFor(Timings.DEFAULT.beat());
             }
             sim.run(CutCalls.ROUND_LIMIT);
-            assertThat(inquiry.done()).isCompleted();
+            
             return truth;
         }
 
         private void probeFor(Duration time) {
-            for (long tick = 0; tick < time.dividedBy(Assembler.TICK); tick++) {
+            for (long tick = 0; tick < time.dividedBy(Timings.DEFAULT.beat()); tick++) {
                 long sent = sim.nowNanos();
                 sim.after(there.plus(upTo(5)), () -> {
-                    Reading reading = new Reading(CLOCK, clock.nanoTime());
-                    sim.after(back.plus(upTo(5)), () -> samples.add(sent, sim.nowNanos(), reading));
+                    long arrived = clock.nanoTime();
+                    sim.after(upTo(40), () -> {
+                        Reading reading = new Reading(CLOCK, clock.nanoTime());
+                        sim.after(back.plus(upTo(5)), () -> samples.add(sent, sim.nowNanos(), reading, reading.nanos() - arrived));
+                    });
                 });
-                sim.run(Assembler.TICK);
+                sim.run(Timings.DEFAULT.beat());
             }
         }
 
         /** The answer may come before the true bracket is known, or after. */
-        private CompletableFuture<Void> ask(Bracket bracket, Consumer<Answers> answers) {
+        private void ask(Bracket bracket, Consumer<Answers> answers) {
             Answers answer = new Answers(Map.of(), Map.of(), Map.of());
             questions.put(answer, bracket);
-            CompletableFuture<Void> answered = new CompletableFuture<>();
-            sim.after(upTo(700), () -> {
-                answers.accept(answer);
-                answered.complete(null);
-            });
-            return answered;
+            sim.after(upTo(700), () -> answers.accept(answer));
         }
 
         Duration upTo(int millis) {

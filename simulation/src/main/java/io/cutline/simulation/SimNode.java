@@ -1,5 +1,7 @@
 package io.cutline.simulation;
 
+import io.cutline.core.wire.Codec;
+import java.util.function.Supplier;
 import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
@@ -198,7 +200,7 @@ public final class SimNode implements Scheduler, Transport {
         send(node, rpc.lane(), encoded.length, () -> {
             Optional<SimNode> peer = simulation.node(node).filter(found -> !found.hasCrashed());
             if (peer.isPresent()) {
-                peer.get().arrive(new Call<>(this, rpc, encoded, reply, sentNanos));
+                peer.get().arrive(new Call<>(this, rpc, encoded.length, () -> received(request, encoded, rpc.request()), reply, sentNanos));
             } else {
                 receive(node, () -> reply.completeExceptionally(new NoReply(node, "connection refused")));
             }
@@ -207,7 +209,12 @@ public final class SimNode implements Scheduler, Transport {
     }
 
     private record Call<Q, R>(
-            SimNode caller, Rpc<Q, R> rpc, byte[] request, CompletableFuture<R> reply, long sentNanos) {}
+            SimNode caller, Rpc<Q, R> rpc, int bytes, Supplier<Q> request, CompletableFuture<R> reply, long sentNanos) {}
+
+    /** On a core messages are only measured. A thousand nodes then share their cuts and names, and fit in the memory of one. */
+    private <T> T received(T sent, byte[] encoded, Codec<T> codec) {
+        return core.isPresent() ? sent : codec.decode(encoded);
+    }
 
     private void send(String to, Rpc.Lane lane, int bytes, Runnable arrival) {
         if (core.isPresent() && !to.equals(name)) {
@@ -234,7 +241,7 @@ public final class SimNode implements Scheduler, Transport {
         if (core.isPresent()) {
             unanswered.put(call.reply(), call.caller());
         }
-        take(call.caller().name, call.rpc().lane(), call.request().length, () -> handle(call));
+        take(call.caller().name, call.rpc().lane(), call.bytes(), () -> handle(call));
     }
 
     private <Q, R> void handle(Call<Q, R> call) {
@@ -253,7 +260,7 @@ public final class SimNode implements Scheduler, Transport {
             caller.receive(name, () -> reply.completeExceptionally(new NoReply(name, "not serving " + rpc.name())));
             return;
         }
-        CompletableFuture<R> answer = start(handler, caller.name, rpc.request().decode(call.request()));
+        CompletableFuture<R> answer = start(handler, caller.name, call.request().get());
         reply.whenComplete((_, _) -> {
             unanswered.remove(reply);
             if (reply.isCancelled()) {
@@ -269,7 +276,7 @@ public final class SimNode implements Scheduler, Transport {
                     if (!reply.isDone() && !caller.name.equals(name)) {
                         caller.replies.heard(this, rpc, call.sentNanos(), repliedNanos);
                     }
-                    reply.complete(rpc.reply().decode(encoded));
+                    reply.complete(received(value, encoded, rpc.reply()));
                 });
             } else {
                 CutlineException coded = CutlineException.of(failure);

@@ -1,5 +1,6 @@
 package io.cutline.exec.exchange;
 
+import io.cutline.net.state.Timings;
 import io.cutline.core.settings.NodeSetting;
 
 /**
@@ -14,10 +15,18 @@ public record Branching(int treeAbove, int fanOut) {
 
     public static final Branching FLAT = new Branching(Integer.MAX_VALUE, DEFAULT.fanOut);
 
-    public Branching {
+    /** Three levels reach 512 sets. */
+ private static final int SMALL_FAN_OUT = Integer.getInteger("fan", 8);
+
+ public Branching {
         if (treeAbove < 1 || fanOut < 2) {
             throw new IllegalArgumentException("cutline.tree_above must be at least 1, and cutline.fan_out at least 2");
         }
+    }
+
+    /** One core sends its calls one after another, so among small nodes a deeper tree is the quicker. */
+    Branching under(Timings timings) {
+        return timings.areSparing() ? new Branching(treeAbove, Math.min(fanOut, SMALL_FAN_OUT)) : this;
     }
 
     public static Branching fromSystem() {

@@ -39,7 +39,7 @@ final class ScanStage implements Stage<Packed> {
     private static final Limits ON_RELAY = new Limits(2, ON_COORDINATOR.hedgeAfter(), Duration.ofSeconds(1));
 
     /** A relay gets time for a hedge of its own, which costs one request and not a whole range. */
-    private static final int RELAY_PATIENCE = 2;
+    private static final int RELAY_PATIENCE = Integer.getInteger("pat", 2);
 
     private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(15);
     private static final long REFUSAL_NANOS = Duration.ofMillis(20).toNanos();
@@ -400,9 +400,12 @@ final class ScanStage implements Stage<Packed> {
             }
         }
 
+        /** The cancellation makes the node drop a small fragment. If it crosses a page that has more to come, that lapses. */
         @Override
         public void abandoned() {
-            fragmentHolders.addPossible(to);
+            if (isBulk() || !exchanges.health.timings().areSparing()) {
+                fragmentHolders.addPossible(to);
+            }
         }
     }
 }

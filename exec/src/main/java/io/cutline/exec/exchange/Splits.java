@@ -1,5 +1,7 @@
 package io.cutline.exec.exchange;
 
+import io.cutline.net.state.ClusterState;
+import java.util.Optional;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.cutline.net.relay.Tree;
@@ -19,8 +21,7 @@ import java.util.stream.Stream;
 /** Divides one node's scans into splits: one for each group if those are few, or else one for each range of groups. Thread-safe. */
 final class Splits {
     private static final int CHAINS_KEPT = 256;
-    private static final int FEW_COORDINATORS = 128;
-    private static final int PLACES = 1 << 16;
+    
 
     private final Branching branching;
     private final String self;
@@ -28,7 +29,9 @@ final class Splits {
     private final Cache<UUID, Chain> chains =
             CacheBuilder.newBuilder().maximumSize(CHAINS_KEPT).build();
 
-    Splits(Branching branching, String self, Catalog catalog) {
+    private volatile Optional<RelayChoice> relays = Optional.empty();
+
+ Splits(Branching branching, String self, Catalog catalog) {
         this.catalog = catalog;
         this.branching = branching;
         this.self = self;
@@ -42,8 +45,9 @@ final class Splits {
         Chain chain = chain(job.index());
         splits.sort(Comparator.comparingInt(split -> chain.places().get(split.homeShard())));
         int tasks = chain.tasksFor(splits.size());
-        boolean few = onRelay ? tasks <= branching.fanOut() : chain.nodes() <= branching.treeAbove();
-        return few ? splits : ranges(splits, tasks);
+        int fanOut = branching.under(Timings.of(catalog.state())).fanOut();
+ boolean few = onRelay ? tasks <= fanOut : chain.nodes() <= branching.treeAbove();
+        return few ? splits : ranges(job.index(), splits, Math.max(2, new Tree(fanOut).width(tasks)));
     }
 
     /** The cursors must be in rising order of shard. */
@@ -60,50 +64,38 @@ final class Splits {
         return splits;
     }
 
-    /** At least two, so that each level of a tree has less to do than the one above. */
-    private List<Split> ranges(List<Split> groups, int tasks) {
-        int count = Math.max(2, new Tree(branching.fanOut()).width(tasks));
+    /** @param count at least two, so that each level of a tree has less to do than the one above */
+    private List<Split> ranges(IndexInfo index, List<Split> groups, int count) {
         List<Split> ranges = new ArrayList<>();
-        double place = place();
-        for (int i = 0; i < count; i++) {
-            List<Split> range = groups.subList(i * groups.size() / count, (i + 1) * groups.size() / count);
-            ranges.add(range.size() == 1 ? range.getFirst() : range(range, place));
+        for (int i = 1, from = 0; i <= count; i++) {
+            int to = i == count ? groups.size() : boundaryNear(i * groups.size() / count, groups, (groups.size() / count - 1) / 2);
+            List<Split> range = groups.subList(from, to);
+            ranges.add(range.size() == 1 ? range.getFirst() : range(index, range));
+            from = to;
         }
         return ranges;
     }
 
+    /** Between two sets of nodes, if that is within reach. A set whose groups lie in two ranges is asked twice. */
+    private static int boundaryNear(int even, List<Split> groups, int reach) {
+        for (int step = 0; step <= 2 * reach; step++) {
+            int at = even + (step % 2 == 0 ? -step / 2 : (step + 1) / 2);
+            if (!groups.get(at - 1).nodes().containsAll(groups.get(at).nodes())) {
+                return at;
+            }
+        }
+        return even;
+    }
+
     /** Each node has its own relays for a range, and always the same. So it has few peers, and all share the relaying. */
-    private Split range(List<Split> groups, double place) {
-        int home = (int) (place * groups.size());
-        List<String> relays = Timings.of(catalog.state()).areSparing()
-                ? ofSeveralSets(groups, home)
-                : groups.get(home).nodes();
-        return new Split(
-                Split.Kind.RANGE, Split.cursorsOf(groups), groups.get(home).homeShard(), relays);
+    private Split range(IndexInfo index, List<Split> groups) {
+        ClusterState state = catalog.state();
+        RelayChoice choice = relays.filter(known -> known.isFor(state)).orElseGet(() -> new RelayChoice(self, state));
+        relays = Optional.of(choice);
+        return new Split(Split.Kind.RANGE, Split.cursorsOf(groups), choice.home(groups).homeShard(), choice.of(index.uuid(), groups));
     }
 
-    /** A set of small nodes that are all slow can hardly do its own scans. So the relaying can go elsewhere. */
-    private static List<String> ofSeveralSets(List<Split> groups, int home) {
-        List<String> own = groups.get(home).nodes();
-        Stream<String> spread = IntStream.range(0, own.size()).mapToObj(step -> {
-            List<String> nodes = groups.get((home + step * groups.size() / own.size()) % groups.size())
-                    .nodes();
-            return nodes.get(step % nodes.size());
-        });
-        return Stream.concat(spread, own.stream()).distinct().limit(own.size()).toList();
-    }
-
-    /** From 0 up to 1. A few dozen coordinators go by their order, since a hash would give some relays twice their share. */
-    private double place() {
-        List<String> coordinators = catalog.state().nodes().values().stream()
-                .filter(node -> node.traits().coordinates())
-                .map(NodeInfo::name)
-                .limit(FEW_COORDINATORS + 1)
-                .toList();
-        return coordinators.size() <= FEW_COORDINATORS && coordinators.contains(self)
-                ? (coordinators.indexOf(self) + 0.5) / coordinators.size()
-                : IndexInfo.shardOf(self, PLACES) / (double) PLACES;
-    }
+    
 
     private Chain chain(IndexInfo index) {
         return chains.asMap()

@@ -61,7 +61,8 @@ public final class ModelGroups implements Timelines {
     private final MetadataClient catalog;
     private final LedgerChecks ledger;
     private final Map<UUID, Truth> truths;
-    private final Set<UUID> assigned = new HashSet<>();
+    private Timings timings = Timings.DEFAULT;
+ private final Set<UUID> assigned = new HashSet<>();
     private final Map<UUID, Copy> copies = new LinkedHashMap<>();
 
     public ModelGroups(
@@ -85,7 +86,8 @@ public final class ModelGroups implements Timelines {
                                 status -> new GroupCalls.Leading.Yes(status.term(), status.appliedIndex()))
                         .orElseGet(GroupCalls.Leading.No::new)));
         detours.serve(GroupCalls.REQUEST, (_, request) -> write(request));
-        catalog.listen(state -> state.dataGroups()
+        catalog.listen(state -> timings = Timings.of(state));
+ catalog.listen(state -> state.dataGroups()
                 .filter(group -> group.members().contains(node.self()) && assigned.add(group.id()))
                 .forEach(group -> machine.compute(OPENING, () -> copies.put(group.id(), new Copy(group)))));
     }
@@ -131,7 +133,7 @@ public final class ModelGroups implements Timelines {
         private final GroupInfo group;
         private final Truth truth;
         private final RaftReplica raft;
-        private final Timeline timeline = new Timeline(node, () -> Timings.of(catalog.state()));
+        private final Timeline timeline = new Timeline(node, () -> timings);
         private final long openedNanos = node.nanoTime();
         private final Map<UUID, CompletableFuture<Applied>> outcomes = new HashMap<>();
         private final Map<Long, Batcher<Operation.Apply, Applied>> entriesByTerm = new HashMap<>();

@@ -71,7 +71,7 @@ final class Clients {
         SmallNode node = anyCoordinator();
         Figures.Request request = figures.joins.begin(node.process);
         computed(node, PLANNING)
-                .thenCompose(_ -> node.catalog.leased())
+                .thenCompose(_ -> node.leased())
                 .thenCompose(state -> {
                     Ticket ticket = node.scans.door.enter(0, MAX_QUEUE_WAIT);
                     return ticket.admitted()

@@ -1,5 +1,6 @@
 package io.cutline.exec.scale;
 
+import io.cutline.net.state.ClusterState;
 import io.cutline.cluster.data.ModelGroups;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.placement.InitialPlacement;
@@ -39,7 +40,8 @@ final class SmallCluster {
     final GroupInfo voters;
     final List<SmallMachine> machines = new ArrayList<>();
     final Map<UUID, ModelGroups.Truth> truths = new HashMap<>();
-    private final Map<Integer, SmallNode> nodes = new TreeMap<>();
+    final Map<Long, ClusterState> states = new HashMap<>();
+ private final Map<Integer, SmallNode> nodes = new TreeMap<>();
 
     /** @param folder an empty one */
     SmallCluster(long seed, Shape shape, Path folder) {

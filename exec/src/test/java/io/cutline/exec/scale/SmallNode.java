@@ -1,5 +1,7 @@
 package io.cutline.exec.scale;
 
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.OtherClocks;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.data.ModelGroups;
@@ -25,7 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One process, wired as a real node is. */
-final class SmallNode {
+final class SmallNode implements Catalog {
     /** To decode a new state of the metadata, store it and act on it. */
     private static final long NANOS_PER_LISTED_NODE = 10_000;
 
@@ -37,6 +39,9 @@ final class SmallNode {
     final CutService cuts;
     final ModelScans scans;
 
+ /** The catalog's state, as the one object that all nodes share for that version. */
+ private ClusterState known = ClusterState.EMPTY;
+
     SmallNode(SmallCluster cluster, SmallMachine machine, NodeInfo self) {
         this.machine = machine;
         process = machine.process();
@@ -45,8 +50,10 @@ final class SmallNode {
         Detours detours = new Detours(health.transport(), process, health, this::state);
         SecondClock secondClock =
                 new SecondClock(health, process, () -> Instant.EPOCH.plusNanos(sim.nowNanos()), this::state);
-        process.tellOfReplies((peer, rpc, sentNanos, peerNanos) ->
-                secondClock.hear(new ClockReading(peer.self(), peer.clock().id(), rpc, sentNanos, peerNanos)));
+        if (self.traits().coordinates()) {
+ process.tellOfReplies((peer, rpc, sentNanos, peerNanos) ->
+                secondClock.hear(new ClockReading(peer.self(), peer.clock().id(), rpc, sentNanos, peerNanos))); 
+}
         catalog = new MetadataClient(
                 self,
                 detours.withoutPings(),
@@ -56,7 +63,10 @@ final class SmallNode {
                 () -> Duration.ZERO,
                 () -> false,
                 new Keeper());
-        catalog.listen(health::see);
+        catalog.listen(state -> {
+            known = cluster.states.computeIfAbsent(state.version(), _ -> state);
+            health.see(known);
+        });
         CallingRaft raft = new CallingRaft(process, health, sim.random(), machine.disks);
         // The model of Raft cannot move a replica, so none is rebuilt.
         metadata = new MetadataService(
@@ -70,16 +80,32 @@ final class SmallNode {
         }
         ModelGroups groups = new ModelGroups(sim, machine, detours, raft, catalog, cluster.truths);
         groups.ledger().serving(() -> CompletableFuture.completedFuture(metadata.current()), CutService::floorsIn);
-        documents = new Documents(detours, process, health, catalog);
+        documents = new Documents(detours, process, health, this);
         cuts = new CutService(
-                detours, process, health, catalog, metadata, groups, (_, _, _) -> Optional.empty(), sim.random());
-        scans = new ModelScans(machine, health, catalog, groups, cluster.shape.branching());
+                detours, process, health, this, metadata, groups, (_, _, _) -> Optional.empty(), sim.random());
+        scans = new ModelScans(machine, health, this, groups, cluster.shape.branching());
         cuts.start();
         catalog.start(_ -> true, () -> true, health::watch);
     }
 
-    ClusterState state() {
-        return catalog.state();
+    @Override
+    public ClusterState state() {
+        return known;
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> leased() {
+        return catalog.leased().thenApply(_ -> known);
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> sync() {
+        return catalog.sync().thenApply(_ -> known);
+    }
+
+    @Override
+    public OtherClocks otherClocks() {
+        return catalog.otherClocks();
     }
 
     /** Gives each new leader's roll call something to hear. */

@@ -23,6 +23,13 @@ public record Tree(int fanOut) {
         return branches;
     }
 
+    /** The nodes that pass things on, at any level. */
+    public Stream<String> heads(List<String> nodes) {
+        return branches(nodes).stream()
+                .filter(branch -> !branch.below().isEmpty())
+                .flatMap(branch -> Stream.concat(Stream.of(branch.head()), heads(branch.below())));
+    }
+
     /** The nodes that may stand in for a branch's head, best first: those that head nothing, from all over the branch. */
     public Stream<String> deputies(Branch branch) {
         Stream<String> spaced = branches(branch.below()).reversed().stream()

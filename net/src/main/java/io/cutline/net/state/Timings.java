@@ -34,17 +34,21 @@ public enum Timings {
 
     /** Between a node's messages to each child in the cuts' tree. */
     public Duration beat() {
-        return millis(50, 100);
+        return millis(50, 200);
     }
 
-    /** From a cut's instant until the leaders are asked about it. */
-    public Duration askAfter() {
-        return millis(200, 300);
+    public int beatsPerCut() {
+        return this == DEFAULT ? 2 : 1;
+    }
+
+    /** A round trip that is longer than another by no more than this says nothing against a relay of cuts. */
+    public Duration jitter() {
+        return millis(20, 60);
     }
 
     /** A cut needs every group's word. So where there are hundreds, on busy cores, each must refuse very rarely. */
     public Duration leastHold() {
-        return millis(10, 50);
+        return millis(10, 100);
     }
 
     /** Between a group's log entries, once writers overlap. It is under a heartbeat, so entries take the place of those. */
