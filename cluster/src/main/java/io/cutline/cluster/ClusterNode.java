@@ -105,6 +105,7 @@ public final class ClusterNode implements AutoCloseable {
         shardStore = own(new LuceneShardStore(ProjectionMode.inForce(), memory, cpu, System::nanoTime));
         Scheduler pings = own(new ThreadScheduler("pings"));
         health = new PeerHealth(transport, pings);
+        transport.tellOfClosures(health::checkIfDead);
         health.disk().watch(own(new ThreadScheduler("disk")), folder::probe);
         detours = new Detours(health.transport(), pings, health, () -> catalog().state());
         PairDetours betweenReplicas = new PairDetours(health, detours);

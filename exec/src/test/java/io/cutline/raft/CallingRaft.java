@@ -13,10 +13,12 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -55,10 +57,19 @@ public final class CallingRaft implements RaftHost {
     private final PeerHealth health;
     private final RandomGenerator random;
     private final Map<UUID, Disk> disks;
+    private final Map<String, CallingRaft> hosts;
     private final Map<UUID, Member> members = new LinkedHashMap<>();
     private final TermChecks termChecks;
 
-    public CallingRaft(SimNode node, PeerHealth health, RandomGenerator random, Map<UUID, Disk> disks) {
+    /** @param hosts those of all nodes, which it joins */
+    public CallingRaft(
+            SimNode node,
+            PeerHealth health,
+            RandomGenerator random,
+            Map<UUID, Disk> disks,
+            Map<String, CallingRaft> hosts) {
+        this.hosts = hosts;
+        hosts.put(node.self(), this);
         this.node = node;
         this.health = health;
         this.random = random;
@@ -179,8 +190,17 @@ public final class CallingRaft implements RaftHost {
             }
             if (leader.isPresent()
                     && !health.alliesAgainst(leader.get(), voters).isEmpty()) {
-                health.blame(leader.get(), voters);
-                canvass(false);
+                // Real followers compare their logs first, and so choose the same heir.
+                Member heir = voters.stream()
+                        .filter(voter -> !voter.equals(leader.get())
+                                && !health.peer(voter).isDead())
+                        .map(voter -> hosts.get(voter).members.get(group))
+                        .filter(Objects::nonNull)
+                        .max(Comparator.comparing(Member::last))
+                        .orElseThrow();
+                if (heir.equals(this)) {
+                    canvass(false);
+                }
             } else if (disk.term == 0 ? voters.getFirst().equals(node.self()) : node.nanoTime() > standAtNanos) {
                 canvass(true);
             }

@@ -13,15 +13,15 @@ final class LeaderWatch {
 
     private final String self;
     private final Duration patience;
-    private final Abdication abdication;
+    private final HandOver handOver;
     private int idleChecks;
     private boolean lackedQuorum;
     private long awaitedIndex = -1;
     private long awaitedSinceNanos;
 
-    LeaderWatch(String self, RaftSettings settings, Abdication abdication) {
+    LeaderWatch(String self, RaftSettings settings, HandOver handOver) {
         this.self = self;
-        this.abdication = abdication;
+        this.handOver = handOver;
         patience = settings.longestElectionTimeout();
     }
 
@@ -75,7 +75,7 @@ final class LeaderWatch {
             awaitedSinceNanos = System.nanoTime();
         } else if (System.nanoTime() - awaitedSinceNanos > patience.toNanos()) {
             awaitedIndex = -1;
-            abdication.inFavourOf(nodes);
+            handOver.abdicateInFavourOf(nodes);
         }
     }
 }

@@ -110,19 +110,8 @@ final class Membership {
                 .toList();
     }
 
-    /** Lets the writes under way finish first, since the handover would leave their outcome unknown. */
-    void handOver(String heir) throws IOException, InterruptedException {
-        RatisRun ratis = leading();
-        if (heir.equals(self)) {
-            return;
-        }
-        awaitBriefly(() -> isTrusted(heir).join(), heir + " has no trusted replica");
-        try {
-            Futures.poll(proposals.pause(), wiring.settings().electionTimeout());
-            require(ratis.handOver(Optional.of(heir)));
-        } finally {
-            proposals.resume();
-        }
+    void awaitTrusted(String node) throws InterruptedException {
+        awaitBriefly(() -> isTrusted(node).join(), node + " has no trusted replica");
     }
 
     private CompletableFuture<Boolean> isTrusted(String node) {
@@ -141,7 +130,7 @@ final class Membership {
     }
 
     /** A replica that has just been handed the lead needs a moment to be ready. */
-    private RatisRun leading() throws InterruptedException {
+    RatisRun leading() throws InterruptedException {
         RatisRun ratis = run.get();
         awaitBriefly(() -> ratis.leads(ratis.term()) && wiring.gate().isTrusted(), self + " does not lead");
         return ratis;

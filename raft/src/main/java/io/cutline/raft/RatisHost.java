@@ -72,6 +72,7 @@ public final class RatisHost implements RaftHost {
         route(Calls.PIECES, Calls.Pieces::group, (replica, pieces) -> done(replica.receive(pieces)));
         route(Calls.INSTALL, Calls.Install::group, (replica, install) -> done(replica.receive(install)));
         scheduler.repeat(settings.heartbeat(), this::checkDisk);
+        health.tellOfDeaths(node -> replicas.values().forEach(replica -> replica.considerReplacing(node)));
     }
 
     /** Not in the replicas' upkeep, which uses the disk, and so hangs with it. */

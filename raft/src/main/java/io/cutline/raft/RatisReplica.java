@@ -50,7 +50,7 @@ final class RatisReplica implements RaftReplica, LogView {
     private final Proposals proposals;
     private final Membership membership;
     private final RecoveryElection recoveryElection;
-    private final Abdication abdication;
+    private final HandOver handOver;
     private final LeaderWatch leaderWatch;
     private final Takeover takeover;
     private final SnapshotReceiver receiver;
@@ -111,8 +111,8 @@ final class RatisReplica implements RaftReplica, LogView {
         proposals = new Proposals(serial, this::running);
         membership = new Membership(wiring, proposals, this::running);
         recoveryElection = new RecoveryElection(group, host.direct(), host.scheduler(), this, gate, admissions);
-        abdication = new Abdication(wiring, proposals, membership, errands, this::running);
-        leaderWatch = new LeaderWatch(transport.self(), host.settings(), abdication);
+        handOver = new HandOver(wiring, proposals, membership, errands, this::running);
+        leaderWatch = new LeaderWatch(transport.self(), host.settings(), handOver);
         takeover = new Takeover(wiring, host.health(), inbox, this::running);
         receiver = new SnapshotReceiver(log.incoming());
     }
@@ -225,13 +225,23 @@ final class RatisReplica implements RaftReplica, LogView {
         return errand(() -> {
             handOverTerm = term();
             try {
-                membership.handOver(node);
+                handOver.to(node);
             } finally {
                 if (run.leads(handOverTerm)) {
                     handOverTerm = 0;
                 }
             }
         });
+    }
+
+    /** Ahead of the next upkeep, if that node is its leader. Never blocks. */
+    void considerReplacing(String node) {
+        if (run.leader().equals(Optional.of(node))) {
+            inbox.handle(() -> {
+                takeover.check();
+                return null;
+            });
+        }
     }
 
     /** Never blocks. */
@@ -241,7 +251,7 @@ final class RatisReplica implements RaftReplica, LogView {
             Voters voters = ratis.voters();
             List<String> sound = host.health().withMuchFasterDisks(voters.all());
             if (voters.isQuorum(sound)) {
-                abdication.inFavourOf(sound);
+                handOver.abdicateInFavourOf(sound);
             }
         }
     }
@@ -316,7 +326,7 @@ final class RatisReplica implements RaftReplica, LogView {
     }
 
     CompletableFuture<Takeover.Stance> shun(Takeover.Motion motion) {
-        return inbox.handle(() -> takeover.shun(motion.term()));
+        return inbox.handle(() -> takeover.shun(motion));
     }
 
     CompletableFuture<Void> receive(Calls.Pieces sent) {

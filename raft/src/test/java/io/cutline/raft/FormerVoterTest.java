@@ -139,18 +139,15 @@ class FormerVoterTest {
         });
     }
 
-    /** What that costs, and so what is left of bug 49: two voters restart while they move towards a third, which is slow. */
+    /** Two voters restart while they move towards a third, which is slow. */
     @Test
-    void expectedToFailASlowNewcomerStopsTheRecoveryElectionOfTwoVoters() {
+    void aSlowNewcomerDoesNotStopTheRecoveryElectionOfTwoVoters() {
         Simulation sim = new Simulation(0);
         List<ModelRaft> replicas = NOW.stream()
                 .map(name -> start(sim, name, PAIR, NOW, new Disk()))
                 .toList();
         sim.network().slowDown("c", Duration.ofSeconds(2));
         BooleanSupplier led = () -> replicas.stream().anyMatch(ModelRaft::leads);
-        assertThat(sim.runUntil(led, Duration.ofMinutes(2))).isFalse();
-
-        sim.network().heal();
         assertThat(sim.runUntil(led, Duration.ofSeconds(20))).isTrue();
     }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The recovering-replica rule under crashes, old and empty disks, pauses, partitions, late messages and changes of voters. */
 class RecoverySimulationTest {
@@ -86,14 +87,11 @@ class RecoverySimulationTest {
         Seeds.run(100, 500, seed -> assertThat(new SlowVoterStory(seed).run()).isEmpty());
     }
 
-    /** What is left of bug 49. It reports in time, so its promise gets no more patience than any other. */
-    @Test
-    void expectedToFailAVoterThatTakesSixSecondsToPromiseStopsARecoveryElection() {
-        RecoveryStory story = SlowVoterStory.withPromisesTaking(Duration.ofSeconds(6));
-        story.sim.run(Duration.ofMinutes(2));
-        assertThat(story.committed).isEmpty();
-
-        story = SlowVoterStory.withPromisesTaking(Duration.ofSeconds(4));
+    /** It reports in time, so its first promise gets no more patience than any other. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6, 30})
+    void norDoesAVoterThatIsSlowToPromise(int seconds) {
+        RecoveryStory story = SlowVoterStory.withPromisesTaking(Duration.ofSeconds(seconds));
         story.sim.run(Duration.ofMinutes(2));
         assertThat(story.committed).isNotEmpty();
     }

@@ -42,6 +42,18 @@ class TakeoverTest {
         }
     }
 
+    /** No ordinary election would come before the test gave up. */
+    @Test
+    void andFromOneThatIsDeadWithoutWaitingForAnElection() throws IOException {
+        try (TestGroup group = new TestGroup(root, PATIENT, "a", "b", "c")) {
+            group.leader("a");
+            group.assertWhole();
+            group.slowDown(RecoveryElection.REPORT, Duration.ofMinutes(1));
+            group.stop("a");
+            eventually().until(() -> group.tryWrite(0));
+        }
+    }
+
     @Test
     void andFromOneThatAnswersPingsAtOnceWhileItsAppendsQueue() throws IOException {
         try (TestGroup group = new TestGroup(root, PATIENT, "a", "b", "c")) {

@@ -2,6 +2,7 @@ package io.cutline.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.net.state.Timings;
 import io.cutline.raft.recovery.Incumbents;
 import io.cutline.raft.recovery.Voters;
 import io.cutline.simulation.SimNode;
@@ -42,6 +43,22 @@ class TermChecksTest {
         start("c");
         sim.node("c").orElseThrow().pause();
         assertThat(confirm(THREE)).isTrue();
+    }
+
+    @Test
+    void aSmallNodeAsksOneFollowerAndTheOtherOnlyIfThatIsSilent() {
+        SimNode node = sim.start("a");
+        TermChecks sparing = new TermChecks(node, node, () -> Timings.SMALL_NODES, (_, _) -> OptionalLong.of(5));
+        start("b");
+        start("c");
+        sim.node("b").orElseThrow().pause();
+        for (long calls : List.of(2L, 1L)) {
+            CompletableFuture<Boolean> result = sparing.confirm(new UUID(0, 0), 5, THREE, Incumbents.NONE);
+            sim.run(Duration.ofMillis(50));
+            assertThat(result).isCompletedWithValue(true);
+            sim.run(Duration.ofSeconds(2));
+            assertThat(sim.takeCallCounts()).containsEntry(TermChecks.TERMS.name(), calls);
+        }
     }
 
     @Test

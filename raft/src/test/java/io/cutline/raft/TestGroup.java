@@ -78,6 +78,7 @@ final class TestGroup implements AutoCloseable {
             network = new NettyTransport(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             scheduler = new ThreadScheduler(name);
             health = new PeerHealth(this, scheduler);
+            network.tellOfClosures(health::checkIfDead);
             host = new RatisHost(this, scheduler, health, settings);
         }
 

@@ -1,12 +1,11 @@
 package io.cutline.simulation;
 
-import io.cutline.core.wire.Codec;
-import java.util.function.Supplier;
 import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Codec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One simulated process. Messages really are encoded, and timers run on true time even where the clock errs. Its work takes no time,
@@ -200,16 +200,30 @@ public final class SimNode implements Scheduler, Transport {
         send(node, rpc.lane(), encoded.length, () -> {
             Optional<SimNode> peer = simulation.node(node).filter(found -> !found.hasCrashed());
             if (peer.isPresent()) {
-                peer.get().arrive(new Call<>(this, rpc, encoded.length, () -> received(request, encoded, rpc.request()), reply, sentNanos));
+                peer.get()
+                        .arrive(new Call<>(
+                                this,
+                                rpc,
+                                encoded.length,
+                                () -> received(request, encoded, rpc.request()),
+                                reply,
+                                sentNanos));
             } else {
-                receive(node, () -> reply.completeExceptionally(new NoReply(node, "connection refused")));
+                receive(
+                        node,
+                        () -> reply.completeExceptionally(new NoReply(node, "connection refused", core.isPresent())));
             }
         });
         return reply;
     }
 
     private record Call<Q, R>(
-            SimNode caller, Rpc<Q, R> rpc, int bytes, Supplier<Q> request, CompletableFuture<R> reply, long sentNanos) {}
+            SimNode caller,
+            Rpc<Q, R> rpc,
+            int bytes,
+            Supplier<Q> request,
+            CompletableFuture<R> reply,
+            long sentNanos) {}
 
     /** On a core messages are only measured. A thousand nodes then share their cuts and names, and fit in the memory of one. */
     private <T> T received(T sent, byte[] encoded, Codec<T> codec) {

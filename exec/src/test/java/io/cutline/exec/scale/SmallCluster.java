@@ -1,16 +1,17 @@
 package io.cutline.exec.scale;
 
-import io.cutline.net.state.ClusterState;
 import io.cutline.cluster.data.ModelGroups;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.core.data.Mapping;
 import io.cutline.exec.exchange.Branching;
+import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.NodeTraits;
+import io.cutline.raft.CallingRaft;
 import io.cutline.simulation.Simulation;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,7 +42,8 @@ final class SmallCluster {
     final List<SmallMachine> machines = new ArrayList<>();
     final Map<UUID, ModelGroups.Truth> truths = new HashMap<>();
     final Map<Long, ClusterState> states = new HashMap<>();
- private final Map<Integer, SmallNode> nodes = new TreeMap<>();
+    final Map<String, CallingRaft> raftHosts = new HashMap<>();
+    private final Map<Integer, SmallNode> nodes = new TreeMap<>();
 
     /** @param folder an empty one */
     SmallCluster(long seed, Shape shape, Path folder) {

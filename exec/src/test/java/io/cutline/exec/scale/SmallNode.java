@@ -1,7 +1,5 @@
 package io.cutline.exec.scale;
 
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.OtherClocks;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.data.ModelGroups;
@@ -12,9 +10,11 @@ import io.cutline.cut.CutService;
 import io.cutline.net.health.Detours;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.health.SecondClock;
+import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.History;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.OtherClocks;
 import io.cutline.net.transport.ClockReading;
 import io.cutline.raft.CallingRaft;
 import io.cutline.simulation.SimNode;
@@ -39,21 +39,22 @@ final class SmallNode implements Catalog {
     final CutService cuts;
     final ModelScans scans;
 
- /** The catalog's state, as the one object that all nodes share for that version. */
- private ClusterState known = ClusterState.EMPTY;
+    /** The catalog's state, as the one object that all nodes share for that version. */
+    private ClusterState known = ClusterState.EMPTY;
 
     SmallNode(SmallCluster cluster, SmallMachine machine, NodeInfo self) {
         this.machine = machine;
         process = machine.process();
         Simulation sim = cluster.sim;
         PeerHealth health = new PeerHealth(process, process);
+        process.tellOfClosures(health::checkIfDead);
         Detours detours = new Detours(health.transport(), process, health, this::state);
         SecondClock secondClock =
                 new SecondClock(health, process, () -> Instant.EPOCH.plusNanos(sim.nowNanos()), this::state);
         if (self.traits().coordinates()) {
- process.tellOfReplies((peer, rpc, sentNanos, peerNanos) ->
-                secondClock.hear(new ClockReading(peer.self(), peer.clock().id(), rpc, sentNanos, peerNanos))); 
-}
+            process.tellOfReplies((peer, rpc, sentNanos, peerNanos) ->
+                    secondClock.hear(new ClockReading(peer.self(), peer.clock().id(), rpc, sentNanos, peerNanos)));
+        }
         catalog = new MetadataClient(
                 self,
                 detours.withoutPings(),
@@ -67,7 +68,7 @@ final class SmallNode implements Catalog {
             known = cluster.states.computeIfAbsent(state.version(), _ -> state);
             health.see(known);
         });
-        CallingRaft raft = new CallingRaft(process, health, sim.random(), machine.disks);
+        CallingRaft raft = new CallingRaft(process, health, sim.random(), machine.disks, cluster.raftHosts);
         // The model of Raft cannot move a replica, so none is rebuilt.
         metadata = new MetadataService(
                 detours, raft, process, Duration.ofHours(1), NodeConfig.WRITE_LEASE, sim.random(), StateKeeper.NONE);

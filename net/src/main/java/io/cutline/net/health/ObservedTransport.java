@@ -9,13 +9,16 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjLongConsumer;
 
-/** Reports each node that replies to a call, be it with an error, and when that call was sent. */
+/** Reports each node that replies to a call, be it with an error, or refuses the connection, and when that call was sent. */
 final class ObservedTransport implements Transport {
     private final Transport transport;
     private final Scheduler clock;
     private final ObjLongConsumer<String> replied;
+    private final ObjLongConsumer<String> refused;
 
-    ObservedTransport(Transport transport, Scheduler clock, ObjLongConsumer<String> replied) {
+    ObservedTransport(
+            Transport transport, Scheduler clock, ObjLongConsumer<String> replied, ObjLongConsumer<String> refused) {
+        this.refused = refused;
         this.transport = transport;
         this.clock = clock;
         this.replied = replied;
@@ -33,6 +36,8 @@ final class ObservedTransport implements Transport {
         reply.whenComplete((_, failure) -> {
             if (failure == null || (failure instanceof CutlineException && !(failure instanceof NoReply))) {
                 replied.accept(node, sentNanos);
+            } else if (failure instanceof NoReply silence && silence.wasRefused()) {
+                refused.accept(node, sentNanos);
             }
         });
         return reply;

@@ -18,7 +18,8 @@ import java.util.function.Supplier;
  *
  * <p>It is <em>suspect</em> from a failed call or a late probe until it has answered a few probes promptly. That comes and
  * goes with a garbage collection. It has been <em>well</em> since it last failed to answer at all, was listed as down, or
- * was replaced for being slow, and whoever would rely on it waits for {@link #SETTLING} or {@link #PROBATION} of that.
+ * was replaced for being slow, and whoever would rely on it waits for {@link #SETTLING} or {@link #PROBATION} of that. It is
+ * <em>dead</em> while its machine refuses connections, which that of a busy or paused node does not.
  */
 public final class Peer {
     /** A node that has just come back may be about to fail again. It is given nothing to lead or relay for this long. */
@@ -91,6 +92,10 @@ public final class Peer {
 
     private boolean listedDown;
     private boolean lagging;
+
+    /** When the last call was sent whose connection it refused, unless it has answered a later one. */
+    private OptionalLong refusedNanos = OptionalLong.empty();
+
     private long wellSinceNanos;
     private long straggledNanos;
     private OptionalLong listedUpNanos = OptionalLong.empty();
@@ -256,10 +261,27 @@ public final class Peer {
     /** A node whose replies all come late is heard from all the time. So only a call that was sent after a probe can answer it. */
     synchronized void replied(long sentNanos) {
         everHeard = true;
+        if (sentNanos - refusedNanos.orElse(sentNanos) > 0) {
+            refusedNanos = OptionalLong.empty();
+        }
         heardNanos = clock.nanoTime();
         if (sentNanos - askedNanos.orElse(sentNanos) >= 0) {
             askedNanos = OptionalLong.empty();
         }
+    }
+
+    /** Says whether that is news. */
+    synchronized boolean refusedConnection(long sentNanos) {
+        boolean news = !isDead();
+        refusedNanos = OptionalLong.of(sentNanos);
+        if (everHeard) {
+            failed();
+        }
+        return news;
+    }
+
+    public synchronized boolean isDead() {
+        return refusedNanos.isPresent();
     }
 
     synchronized void setListedDown(boolean down) {

@@ -18,6 +18,8 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -113,6 +115,7 @@ public final class PeerHealth {
     private final Pulse pulse;
     private final Map<String, Pinged> watched = new TreeMap<>();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+    private final List<Consumer<String>> mourners = new CopyOnWriteArrayList<>();
     private ClusterState listed = ClusterState.EMPTY;
     private long lostNanos;
     private Map<String, Spread> backlogs = Map.of();
@@ -121,7 +124,7 @@ public final class PeerHealth {
 
     public PeerHealth(Transport transport, Scheduler scheduler) {
         this.transport = new ObservedTransport(
-                transport, scheduler, (node, sentNanos) -> peer(node).replied(sentNanos));
+                transport, scheduler, (node, sentNanos) -> peer(node).replied(sentNanos), this::refusedBy);
         this.scheduler = scheduler;
         disk = new OwnDisk(scheduler);
         pulse = new Pulse(transport, scheduler);
@@ -150,6 +153,27 @@ public final class PeerHealth {
         return known != null
                 ? known
                 : peers.computeIfAbsent(node, _ -> new Peer(node, transport, scheduler, this::timings));
+    }
+
+    /** The listener is told of each peer that is found {@link Peer#isDead dead}, on any thread, and must not block. */
+    public void tellOfDeaths(Consumer<String> listener) {
+        mourners.add(listener);
+    }
+
+    /** For a peer that has closed a connection, as a process does that dies, or that another has found dead. */
+    public void checkIfDead(String node) {
+        synchronized (this) {
+            if (pinged(node).isEmpty()) {
+                return;
+            }
+        }
+        transport.call(node, PING, new Ping(List.of()), TIMEOUT);
+    }
+
+    private void refusedBy(String node, long sentNanos) {
+        if (peer(node).refusedConnection(sentNanos)) {
+            mourners.forEach(listener -> listener.accept(node));
+        }
     }
 
     /** Takes each state of the metadata in turn, for the nodes that it lists as down. */
@@ -207,10 +231,13 @@ public final class PeerHealth {
     }
 
     /**
-     * The other followers that also find their leader lagging or losing packets, if with this node they are a majority of the voters.
+     * The other followers that also find their leader lagging or losing packets, or may find it dead, if with this node they are a majority of the voters.
      * Otherwise none. Ask several times a second, as opinions come with later pings.
      */
     public synchronized List<String> alliesAgainst(String leader, Collection<String> voters) {
+        if (peer(leader).isDead()) {
+            return majority(leader, voters, fellow -> !peer(fellow).isDead());
+        }
         return majority(
                 leader,
                 voters,

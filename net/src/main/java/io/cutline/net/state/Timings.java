@@ -48,7 +48,7 @@ public enum Timings {
 
     /** A cut needs every group's word. So where there are hundreds, on busy cores, each must refuse very rarely. */
     public Duration leastHold() {
-        return millis(10, 100);
+        return millis(10, 50);
     }
 
     /** Between a group's log entries, once writers overlap. It is under a heartbeat, so entries take the place of those. */

@@ -64,6 +64,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Channel listener;
     private final long clock = new SecureRandom().nextLong();
     private volatile Consumer<ClockReading> clocks = _ -> {};
+    private volatile Consumer<String> closures = _ -> {};
 
     /** In clear, and for any caller. */
     public NettyTransport(String self, InetSocketAddress bind) throws IOException {
@@ -131,6 +132,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
         clocks = listener;
     }
 
+    /** From now on, the listener is told of each node that closes a connection from this one, on a network thread. */
+    public void tellOfClosures(Consumer<String> listener) {
+        closures = listener;
+    }
+
     /** From now on, nodes that have joined any other cluster are refused, and refuse this one. */
     public void joinCluster(UUID cluster) {
         services.joinCluster(cluster);
@@ -193,11 +199,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
                         id, route.node().flatMap(_ -> services.cluster()), rpc.name(), services.history())
                 .encode(out -> rpc.request().write(out, request));
         connections
-                .compute(route, (_, open) -> open == null || open.isClosed() ? connect(route) : open)
+                .compute(
+                        route,
+                        (_, open) -> open == null
+                                ? connect(route, 1)
+                                : open.isClosed() ? connect(route, open.nextPatience()) : open)
                 .send(new OpenCalls.Call<>(id, rpc, reply, timeout), frame);
     }
 
-    private Outbound connect(Route route) {
+    private Outbound connect(Route route, int patience) {
         int colon = route.address().lastIndexOf(':');
         int port = Integer.parseInt(route.address().substring(colon + 1));
         Frame.Hello hello = new Frame.Hello(Frame.WIRE_VERSION, self, route.node(), route.lane());
@@ -205,7 +215,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 route.node().orElse(route.address()),
                 threads.get(route.lane()).next(),
                 hello,
-                reading -> clocks.accept(reading));
+                reading -> clocks.accept(reading),
+                () -> route.node().ifPresent(closures),
+                patience);
         connection.connect(
                 hosts.lookUp(route.address().substring(0, colon)).thenApply(host -> new InetSocketAddress(host, port)),
                 tls);

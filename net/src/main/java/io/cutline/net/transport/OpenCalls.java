@@ -58,8 +58,11 @@ final class OpenCalls {
         return calls.isEmpty();
     }
 
-    void failAll(String reason) {
-        calls.keySet().forEach(id -> remove(id).ifPresent(call -> fail(call, reason)));
+    /** @param refused as in {@link NoReply} */
+    void failAll(String reason, boolean refused) {
+        calls.keySet()
+                .forEach(id -> remove(id)
+                        .ifPresent(call -> call.reply().completeExceptionally(new NoReply(peer, reason, refused))));
     }
 
     void fail(Call<?> call, String reason) {

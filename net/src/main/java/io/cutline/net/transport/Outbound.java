@@ -14,10 +14,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,12 +40,20 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     /** Longer than a poll of the metadata is held, or a thousand nodes would all ping its leader. */
     private static final int CHECKS_BEFORE_PING_CONTROL = 5;
 
+    private static final int MOST_PATIENCE = 8;
+
     private static final WriteBufferWaterMark MAX_UNSENT = new WriteBufferWaterMark(128 << 20, 256 << 20);
 
     private final EventLoop thread;
     private final Frame.Hello hello;
     private final OpenCalls calls;
     private final Consumer<ClockReading> clocks;
+    private final Runnable closedByPeer;
+
+    /** How many times as long as usual it waits for its first reply. */
+    private final int patience;
+
+    private volatile int nextPatience = 1;
     private volatile String closedBecause;
     private volatile boolean awaitingWord = true;
     /** Null until the peer has welcomed us. */
@@ -55,8 +65,17 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     private Future<?> checks;
     private int silentChecks;
     private long peerClock;
+    private boolean answered;
 
-    Outbound(String peer, EventLoop thread, Frame.Hello hello, Consumer<ClockReading> clocks) {
+    Outbound(
+            String peer,
+            EventLoop thread,
+            Frame.Hello hello,
+            Consumer<ClockReading> clocks,
+            Runnable closedByPeer,
+            int patience) {
+        this.closedByPeer = closedByPeer;
+        this.patience = patience;
         this.clocks = clocks;
         this.thread = thread;
         this.hello = hello;
@@ -97,13 +116,21 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
             if (connecting.isSuccess()) {
                 channel.writeAndFlush(hello.encode());
             } else {
-                close(String.valueOf(connecting.cause().getMessage()));
+                Throwable cause = connecting.cause();
+                close(
+                        String.valueOf(cause.getMessage()),
+                        cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException));
             }
         });
     }
 
     boolean isClosed() {
         return closedBecause != null;
+    }
+
+    /** For the connection that replaces this one. A peer that accepts connections, and is too slow for each, would never be heard. */
+    int nextPatience() {
+        return nextPatience;
     }
 
     /** From any thread. */
@@ -147,6 +174,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
         awaitingWord = false;
+        answered = channelWriter != null;
         WireIn in = new WireIn(ByteBufUtil.getBytes(bytes));
         switch (Frame.read(in)) {
             case Frame.Welcome(long clock) -> {
@@ -200,7 +228,13 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         if (!awaitingWord && calls.isEmpty()) {
             return;
         }
-        if (++silentChecks > (hello.lane() == Rpc.Lane.BULK ? MAX_SILENT_CHECKS_BULK : MAX_SILENT_CHECKS)) {
+        if (++silentChecks
+                > (hello.lane() == Rpc.Lane.BULK
+                        ? MAX_SILENT_CHECKS_BULK
+                        : MAX_SILENT_CHECKS * (answered ? 1 : patience))) {
+            if (!answered && channel != null && channel.isActive()) {
+                nextPatience = Math.min(2 * patience, MOST_PATIENCE);
+            }
             close("it has been silent too long");
         } else if (channelWriter != null
                 && silentChecks > (hello.lane() == Rpc.Lane.CONTROL ? CHECKS_BEFORE_PING_CONTROL : 1)) {
@@ -210,15 +244,27 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        close("the connection closed");
+        lost("the connection closed");
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        close(String.valueOf(cause.getMessage()));
+        lost(String.valueOf(cause.getMessage()));
+    }
+
+    private void lost(String reason) {
+        boolean wasInUse = !isClosed() && answered;
+        close(reason);
+        if (wasInUse) {
+            closedByPeer.run();
+        }
     }
 
     private void close(String reason) {
+        close(reason, false);
+    }
+
+    private void close(String reason, boolean refused) {
         if (!isClosed()) {
             closedBecause = reason;
             checks.cancel(false);
@@ -226,7 +272,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
                 channel.close();
             }
             early.clear();
-            calls.failAll(reason);
+            calls.failAll(reason, refused);
         }
     }
 }

@@ -37,14 +37,16 @@ public record Canvass(
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** A promise is synced, by all of a node's groups at once after a power cut, and a retry has to sync again. */
-    private static final Duration PROMISE_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration FIRST_PROMISE_TIMEOUT = Duration.ofSeconds(5);
+
+    static final Duration LAST_PROMISE_TIMEOUT = Duration.ofSeconds(80);
 
     /** Has this node pass on the calls of others. */
     public static void serve(Transport transport) {
         transport.serve(REPORT_OF, (_, of) -> transport.call(of.node(), RecoveryElection.REPORT, of.group(), TIMEOUT));
         transport.serve(
                 PROMISE_OF,
-                (_, of) -> transport.call(of.node(), RecoveryElection.PROMISE, of.claim(), PROMISE_TIMEOUT));
+                (_, of) -> transport.call(of.node(), RecoveryElection.PROMISE, of.claim(), LAST_PROMISE_TIMEOUT));
     }
 
     /**
@@ -131,14 +133,24 @@ public record Canvass(
     }
 
     /** Goes the way that the node's report came. */
-    public CompletableFuture<RecoveryElection.Answer> claim(String node, RecoveryElection.Claim claim) {
+    CompletableFuture<RecoveryElection.Answer> claim(String node, RecoveryElection.Claim claim, Duration timeout) {
         return ways.containsKey(node)
-                ? transport.call(ways.get(node), PROMISE_OF, new PromiseOf(node, claim), PROMISE_TIMEOUT)
+                ? transport.call(ways.get(node), PROMISE_OF, new PromiseOf(node, claim), timeout)
                 : transport.call(
                         node,
                         RecoveryElection.PROMISE,
                         claim,
-                        late.contains(node) ? LateReports.PATIENCE : PROMISE_TIMEOUT);
+                        late.contains(node) ? Collections.max(List.of(timeout, LateReports.PATIENCE)) : timeout);
+    }
+
+    /** With new reports from these nodes, however long they take. */
+    CompletableFuture<Canvass> renewing(UUID group, List<String> nodes) {
+        return askAll(nodes, node -> transport.call(node, RecoveryElection.REPORT, group, LateReports.PATIENCE))
+                .thenApply(fresh -> {
+                    Map<String, RecoveryGate.Report> all = new TreeMap<>(reports);
+                    all.putAll(fresh);
+                    return new Canvass(transport, all, ways, late);
+                });
     }
 
     /** Fails unless every node answers. */

@@ -11,8 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * The reports of nodes that answer, but later than a {@link Canvass} waits. A round that waited for them would wait as long for a
  * node that is gone, so the calls go on beside the rounds. Thread-safe.
  *
- * <p>Such a report may be of any age. So a claim may rest on one only if its sender is also asked to promise, and then checks the claim
- * against its own log and term. They are forgotten at a claim, under a leader, and at a new {@link Roll}.
+ * <p>Such a report may be of any age. So its sender either promises, and then checks the claim against its own log and term, or is
+ * heard again before the claimant leads. They are forgotten at a claim, under a leader, and at a new {@link Roll}.
  */
 final class LateReports {
     /** The transport gives up on a node that is wholly silent much sooner. */

@@ -5,6 +5,7 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -75,6 +76,9 @@ public final class RecoveryElection {
     private long pauseMillis = SHORTEST_PAUSE_MILLIS;
     private long rounds;
     private volatile boolean stopped;
+
+    /** It doubles whenever a promise outlasts it, until there is a leader. */
+    private volatile Duration promiseTimeout = Canvass.FIRST_PROMISE_TIMEOUT;
 
     /** Those that the last round reached only through another node, or late. */
     private volatile List<String> outOfReach = List.of();
@@ -157,6 +161,7 @@ public final class RecoveryElection {
         Voters voters = log.voters();
         boolean needed = roll.isPresent() && log.leader().isEmpty() && voters.isEligible(transport.self());
         if (!needed) {
+            promiseTimeout = Canvass.FIRST_PROMISE_TIMEOUT;
             outOfReach = List.of();
             lateReports.forget();
         }
@@ -178,17 +183,21 @@ public final class RecoveryElection {
         }
         return Canvass.of(transport, group, List.copyOf(asked), rounds++, lateReports)
                 .whenComplete((canvass, failure) -> outOfReach = failure == null ? canvass.outOfReach() : List.of())
-                .thenCompose(canvass -> isFreshEnough(voters, canvass) && shouldClaim(voters, canvass.reports())
+                .thenCompose(canvass -> shouldClaim(voters, canvass.reports())
                         ? claim(voters, canvass)
                         : CompletableFuture.completedFuture(false));
     }
 
     /**
      * A voter checks the claim against the log that it has by then, but any other node is only heard. Since its late report, that may
-     * have been filled, and have committed with a voter that has then lost its disk.
+     * have been filled, and have committed with a voter that has then lost its disk. So it is heard again once all have promised, when
+     * nothing more can be committed.
      */
-    private static boolean isFreshEnough(Voters voters, Canvass canvass) {
-        return voters.all().containsAll(canvass.late());
+    private CompletableFuture<Boolean> isStillBest(Voters voters, Canvass canvass) {
+        List<String> onlyHeard = canvass.late().stream()
+                .filter(node -> !voters.all().contains(node))
+                .toList();
+        return canvass.renewing(group, onlyHeard).thenApply(fresh -> shouldClaim(voters, fresh.reports()));
     }
 
     private boolean shouldClaim(Voters voters, Map<String, RecoveryGate.Report> reports) {
@@ -249,7 +258,8 @@ public final class RecoveryElection {
                         self,
                         claimWith.apply(reports.get(self).logPosition().last()))
                 .thenCompose(own -> Canvass.askAll(others, node -> promise(canvass, node, claimWith.apply(own.last())))
-                        .thenApply(promises -> log.voters().equals(voters) && take(term, own, promises)));
+                        .thenCompose(promises -> isStillBest(voters, canvass)
+                                .thenApply(best -> best && log.voters().equals(voters) && take(term, own, promises))));
     }
 
     private boolean take(long term, RecoveryGate.Promise own, Map<String, RecoveryGate.Promise> promises) {
@@ -259,11 +269,20 @@ public final class RecoveryElection {
     }
 
     private CompletableFuture<RecoveryGate.Promise> promise(Canvass canvass, String node, Claim claim) {
-        return canvass.claim(node, claim).thenApply(answer -> {
-            if (answer.wantsMembers()) {
-                membersWanted.set(true);
-            }
-            return answer.promise().orElseThrow();
-        });
+        Duration timeout = promiseTimeout;
+        long askedNanos = scheduler.nanoTime();
+        return canvass.claim(node, claim, timeout)
+                .whenComplete((_, failure) -> {
+                    if (failure != null && scheduler.nanoTime() - askedNanos > timeout.toNanos() * 9 / 10) {
+                        promiseTimeout =
+                                Collections.min(List.of(timeout.multipliedBy(2), Canvass.LAST_PROMISE_TIMEOUT));
+                    }
+                })
+                .thenApply(answer -> {
+                    if (answer.wantsMembers()) {
+                        membersWanted.set(true);
+                    }
+                    return answer.promise().orElseThrow();
+                });
     }
 }
