@@ -9,6 +9,7 @@
 #   faults N TIME  on the N-th server: waits for its faults in the run that begins at TIME, in seconds since 1970
 #   bench TIME     on the client: that run, and then the checks
 #   collect        on a server: leaves its CPU, its faults and the notable lines of its log in $results, for report.py
+#   rehearse       all of those on one machine, and the report. The hosts are loopback addresses, and cores_each must be set
 #
 # Or, for data that one client could neither load nor check, the whole of a run without faults (full-size.sh):
 #
@@ -29,16 +30,19 @@ bench_options=()     # for the run, such as --join-rate
 checks=(--check-writes --check-all --check-seconds 10)
 ramp=0 warmup=30     # seconds; the first is part of the second
 healthy=60           # timed seconds before the first fault
-faults=()            # in turn, of kill, pause, assembler, zone, and return, which starts the killed again
+faults=()            # in turn, of kill, pause, assembler, zone, outage (a whole zone), and return, which starts the killed again
 turn=45 pause=20     # seconds from one fault to the next, and of a pause
 zone_victims=10
+cores_each=0         # in a rehearsal, each server gets so many cores, from this one on, and the client gets the rest
+first_core=0
 transport_port=9440 http_port=9240 sql_port=5440
+cutline=$(cd "$(dirname "$0")/../../.." && pwd)/bin/cutline
+bind=0.0.0.0 cpus=cpu
 . "$(dirname "$0")/full-size.sh"
 # shellcheck source=/dev/null
 . "$1"
 shift
 
-cutline=$(cd "$(dirname "$0")/../../.." && pwd)/bin/cutline
 count=${#hosts[@]}
 seeds=$((count < 5 ? count : 5))
 if [ "$coordinators" = 0 ]; then fronts=("${hosts[@]}"); else fronts=("${hosts[@]:seeds:coordinators}"); fi
@@ -58,7 +62,7 @@ sleep_until() {
 }
 
 start_node() {
-  local options=(--name "${hosts[$1]}" --zone "zone$(($1 % zones))" --data "$work/data" --insecure --bind 0.0.0.0
+  local options=(--name "${hosts[$1]}" --zone "zone$(($1 % zones))" --data "$work/data" --insecure --bind "$bind"
     --advertise "${hosts[$1]}" --seeds "$(addresses "$transport_port" "${hosts[@]:0:seeds}")"
     --transport-port "$transport_port" --http-port "$http_port" --sql-port "$sql_port")
   if (($1 < empty)); then options+=(--no-data); fi
@@ -69,13 +73,17 @@ start_node() {
 
 # Every five seconds, and without starting a process: the time, the machine's busy and stolen ticks and all of them, and the node's.
 sample_cpu() {
-  local user nice system idle io irq softirq steal pid process
+  local cpu user nice system idle io irq softirq steal pid process
   exec 3<> <(:)
   while [ -e "$work/pid" ]; do
-    read -r _ user nice system idle io irq softirq steal _ < /proc/stat
+    local busy=0 stolen=0 rest=0
+    while read -r cpu user nice system idle io irq softirq steal _ && [[ $cpu == cpu* ]]; do
+      if [[ " $cpus " == *" $cpu "* ]]; then
+        busy=$((busy + user + nice + system + irq + softirq)) stolen=$((stolen + steal)) rest=$((rest + idle + io))
+      fi
+    done < /proc/stat
     read -r pid < "$work/pid" && read -ra process < "/proc/$pid/stat" || process=()
-    local busy=$((user + nice + system + irq + softirq))
-    echo "$EPOCHSECONDS $busy $steal $((busy + idle + io + steal)) $((${process[13]:-0} + ${process[14]:-0}))"
+    echo "$EPOCHSECONDS $busy $stolen $((busy + stolen + rest)) $((${process[13]:-0} + ${process[14]:-0}))"
     read -rt 5 -u 3 || true
   done
 }
@@ -86,15 +94,15 @@ is_assembler() {
     curl -s -m 8 "http://localhost:$http_port/_cat/nodes?h=name,cut_assembler" | grep -Eq "^${hosts[$1]} +true"
 }
 
-# is_victim N FAULT. The killed and the paused one are in one zone, and so share no group.
-# Those of the zone's fault are spread over the list, from the first after the seeds.
+# is_victim N FAULT. Those of kill, pause and zone are in one zone, and so share no group. The last are spread over the list.
 is_victim() {
-  local stride=$((zones * ((count - seeds) / zones / zone_victims)))
+  local stride=$((zones * ((count - seeds) / zones / zone_victims))) from_last=$((count - 1 - 2 * zones - $1))
   case $2 in
     kill) (($1 == count - 1)) ;;
     pause) (($1 == count - 1 - zones)) ;;
     assembler) is_assembler "$1" ;;
-    zone) (($1 >= seeds && ($1 - seeds) % stride == 0 && ($1 - seeds) / stride < zone_victims)) ;;
+    zone) ((from_last >= 0 && from_last % stride == 0 && from_last / stride < zone_victims)) ;;
+    outage) (($1 % zones == 0)) ;;
     *) false ;;
   esac
 }
@@ -173,18 +181,54 @@ collect() {
   grep -v ' is up$' "$work/node.log" | cut -c 1-240 | tail -n 100 > "$results/log"
 }
 
+timed_run() {
+  note "timed $(($1 + warmup)) $healthy $turn ${faults[*]}"
+  printf '%s\n' "${fronts[@]}" > "$results/coordinators"
+  bench --skip-load --start-at "$(date -u -d "@$1" +%FT%TZ)" --ramp "$ramp" --warmup "$warmup" --progress \
+    --duration $((healthy + turn * ${#faults[@]})) "${checks[@]}" \
+    --json "$results/bench.json" --samples "$results/samples.csv" "${bench_options[@]}" 2>&1 | tee "$results/bench.txt"
+}
+
+# as_server N COMMAND...: in a rehearsal, on that server's cores and in its folders.
+as_server() (
+  first=$((first_core + $1 * cores_each))
+  taskset -pc "$first-$((first + cores_each - 1))" "$BASHPID" > /dev/null
+  cpus=$(seq -s ' ' -f cpu%.0f "$first" $((first + cores_each - 1)))
+  bind=${hosts[$1]} work+=/$1 results+=/$1
+  mkdir -p "$work" "$results"
+  "${@:2}"
+)
+
+stop_node() {
+  kill -KILL "$(< "$work/pid")" 2> /dev/null || true
+  rm -f "$work/pid"
+}
+
+on_each_server() {
+  local number
+  for number in "${!hosts[@]}"; do as_server "$number" "$1" "$number" "${@:2}" & done
+}
+
+rehearse() {
+  trap 'on_each_server stop_node; wait' EXIT
+  on_each_server start
+  taskset -pc "$((first_core + count * cores_each))-$((first_core + $(nproc) - 1))" $$ > /dev/null
+  load
+  local time=$((EPOCHSECONDS + 12))
+  on_each_server suffer_faults "$time"
+  timed_run "$time" || true
+  on_each_server collect
+  wait
+  python3 "$(dirname "$0")/report.py" "$results"
+}
+
 case $1 in
   start) start "$2" ;;
   load) load ;;
   faults) suffer_faults "$2" "$3" ;;
-  bench)
-    note "timed $(($2 + warmup)) $healthy $turn ${faults[*]}"
-    printf '%s\n' "${fronts[@]}" > "$results/coordinators"
-    bench --skip-load --start-at "$(date -u -d "@$2" +%FT%TZ)" --ramp "$ramp" --warmup "$warmup" --progress \
-      --duration $((healthy + turn * ${#faults[@]})) "${checks[@]}" \
-      --json "$results/bench.json" --samples "$results/samples.csv" "${bench_options[@]}" 2>&1 | tee "$results/bench.txt"
-    ;;
+  bench) timed_run "$2" ;;
   collect) collect ;;
+  rehearse) rehearse ;;
   serve) serve "$2" ;;
   drive) drive "${@:2}" ;;
   *) exec sed -n '2,/^set /s/^# \?//p' "$0" ;;

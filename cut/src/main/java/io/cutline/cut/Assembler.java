@@ -84,7 +84,7 @@ final class Assembler {
 
     private final long beganNanos;
     private long lastInstant;
- private long publishedInstant;
+    private long publishedInstant;
     /** When a round last got an answer that left it whole. */
     private long gotWholeNanos;
 
@@ -101,7 +101,7 @@ final class Assembler {
         this.catalogCaughtUp = catalog.sync();
         this.beganNanos = scheduler.nanoTime();
         this.lastInstant = beganNanos;
- this.publishedInstant = beganNanos;
+        this.publishedInstant = beganNanos;
         this.gotWholeNanos = beganNanos;
     }
 
@@ -119,7 +119,7 @@ final class Assembler {
         if (ticks++ % timings.beatsPerCut() == 0) {
             // The instant lies between the replies to this beat and the next beat, so that those two bracket it.
             lastInstant = Math.max(now + beatNanos * 4 / 5, lastInstant + 1);
- // Until it has caught up, its version could be below that of an earlier assembler's cuts.
+            // Until it has caught up, its version could be below that of an earlier assembler's cuts.
             unasked.addLast(new Round(lastInstant, caughtUp ? state.version() : 0));
             agreeOnLosses(state);
         }
@@ -127,13 +127,14 @@ final class Assembler {
         List<String> nodes = openIndices(state).isEmpty()
                 ? List.of()
                 : List.copyOf(state.nodes().keySet());
-        
-        while (!unasked.isEmpty()
-                && now - unasked.getFirst().instant()
-                        >= ASK_AFTER_NANOS) {
+
+        while (!unasked.isEmpty() && now - unasked.getFirst().instant() >= ASK_AFTER_NANOS) {
             ask(nodes, unasked.removeFirst());
         }
-        branches.beat(nodes, new CutCalls.Troubles(silentGroups(state, now), lostEpochs(state), new LinkedHashSet<>(unprovenGroups)), beatNanos * 7 / 10);
+        branches.beat(
+                nodes,
+                new CutCalls.Troubles(silentGroups(state, now), lostEpochs(state), new LinkedHashSet<>(unprovenGroups)),
+                beatNanos * 7 / 10);
         publishNewest();
     }
 
@@ -156,6 +157,10 @@ final class Assembler {
         groupHeardNanos.keySet().retainAll(new HashSet<>(groups));
         vouchedGroups.retainAll(groupHeardNanos.keySet());
         unprovenGroups.retainAll(groupHeardNanos.keySet());
+        // No earlier assembler has waited for a new index.
+        openIndices(state).stream()
+                .filter(index -> !ledger.highest().containsKey(index.uuid()))
+                .forEach(index -> index.groups().forEach(group -> groupHeardNanos.putIfAbsent(group.id(), now)));
         Map<UUID, Long> silent = new LinkedHashMap<>();
         for (UUID group : groups) {
             long silence = now - heardNanos(group);

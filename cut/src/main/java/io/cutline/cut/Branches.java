@@ -1,13 +1,12 @@
 package io.cutline.cut;
 
-import io.cutline.net.state.Timings;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.net.health.Peer;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.relay.StreamingCall;
 import io.cutline.net.relay.Tree;
 import io.cutline.net.state.Catalog;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,19 +48,12 @@ final class Branches {
     private final Map<String, Link> links = new ConcurrentHashMap<>();
     private final List<Inquiry> inquiries = new ArrayList<>();
 
-    Branches(
-            Transport transport,
-            Scheduler scheduler,
-            PeerHealth health,
-            Catalog catalog,
-            Tree tree) {
+    Branches(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog, Tree tree) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.health = health;
         this.catalog = catalog;
         this.tree = tree;
-
-        
     }
 
     private List<Tree.Branch> branches(List<String> nodes) {
@@ -181,9 +173,8 @@ final class Branches {
         inquiries.removeIf(inquiry -> inquiry.pursue(now));
 
         List<Tree.Branch> branches = branches(nodes);
-        List<Link> siblings = branches.stream()
-                .map(branch -> link(branch.head()))
-                .toList();
+        List<Link> siblings =
+                branches.stream().map(branch -> link(branch.head())).toList();
         // If no sibling is prompt the trouble is likely here, and no deputy would do better.
         boolean judging = siblings.stream().anyMatch(Link::isPrompt)
                 && branches.stream().anyMatch(branch -> !branch.below().isEmpty());
@@ -191,12 +182,17 @@ final class Branches {
         long bestNanos = siblings.stream().mapToLong(Link::roundTripNanos).min().orElse(0);
 
         List<CompletableFuture<?>> replies = new ArrayList<>();
- for (Tree.Branch branch : branches) {
+        for (Tree.Branch branch : branches) {
             Link link = links.get(branch.head());
             if (judging && link.isLate()) {
                 health.peer(branch.head()).unwell();
             }
-            CompletableFuture<?> reply = send(branch.head(), Optional.of(troubles), belowFitHeads.getOrDefault(branch.head(), branch.below()), waitNanos, bestNanos);
+            CompletableFuture<?> reply = send(
+                    branch.head(),
+                    Optional.of(troubles),
+                    belowFitHeads.getOrDefault(branch.head(), branch.below()),
+                    waitNanos,
+                    bestNanos);
             if (!link.isSilent()) {
                 replies.add(reply);
             }
@@ -214,7 +210,8 @@ final class Branches {
         links.values().removeIf(link -> scheduler.nanoTime() - link.probedNanos() > CutCalls.ROUND_LIMIT.toNanos());
     }
 
-    private CompletableFuture<?> send(String node, Optional<CutCalls.Troubles> troubles, List<String> below, long waitNanos, long bestNanos) {
+    private CompletableFuture<?> send(
+            String node, Optional<CutCalls.Troubles> troubles, List<String> below, long waitNanos, long bestNanos) {
         Link link = link(node);
         long sent = scheduler.nanoTime();
         CutCalls.Beat beat = link.nextBeat(troubles, below, waitNanos, sent);
@@ -227,7 +224,8 @@ final class Branches {
     /** Asks about an instant at which this node's clock read from {@code early} to {@code late}. */
     void ask(List<String> nodes, long early, long late, Consumer<CutCalls.Answers> answers) {
         for (Tree.Branch branch : branches(nodes)) {
-            Inquiry.Call call = (bracket, heard) -> link(branch.head()).ask(new CutCalls.Question(bracket, branch.below()), heard, scheduler.nanoTime());
+            Inquiry.Call call = (bracket, heard) -> link(branch.head())
+                    .ask(new CutCalls.Question(bracket, branch.below()), heard, scheduler.nanoTime());
             inquiries.add(new Inquiry(early, late, scheduler.nanoTime(), () -> clock(branch), call, answers));
         }
     }
@@ -237,7 +235,8 @@ final class Branches {
         for (Tree.Branch branch : branches(nodes)) {
             clock(branch)
                     .flatMap(clock -> clock.lastBefore(beforeNanos))
-                    .ifPresent(before -> link(branch.head()).publish(new CutCalls.Publication(cut, before, branch.below())));
+                    .ifPresent(before ->
+                            link(branch.head()).publish(new CutCalls.Publication(cut, before, branch.below())));
         }
     }
 

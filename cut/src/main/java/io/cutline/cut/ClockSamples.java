@@ -51,7 +51,8 @@ final class ClockSamples {
 
     void add(long sentNanos, long receivedNanos, Reading reading, long heldNanos) {
         // A clock that jumped in between would pass for the tightest of all.
-        samples.addLast(new Sample(sentNanos, receivedNanos, reading, heldNanos < receivedNanos - sentNanos ? heldNanos : 0));
+        samples.addLast(
+                new Sample(sentNanos, receivedNanos, reading, heldNanos < receivedNanos - sentNanos ? heldNanos : 0));
         while (receivedNanos - samples.getFirst().received() > KEEP_NANOS) {
             samples.removeFirst();
         }

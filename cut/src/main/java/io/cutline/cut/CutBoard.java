@@ -21,13 +21,17 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The cuts that have reached this node, the queries that wait for one, and the leases on those in use. Thread-safe. */
 final class CutBoard implements Cuts {
     /** Longer than a failover of both a shard and the assembler. */
     private static final Duration MAX_WAIT = Duration.ofSeconds(12);
-    /** A group that has been silent this long is not merely electing a leader, so a query waits for it only briefly. */
+    /** A group that has been silent this long, and has no majority up, is lost. A query waits for it only briefly. */
     private static final Duration LOST_AFTER = Duration.ofSeconds(6);
+
+    /** With a majority up it may still be electing a leader, as a new group on busy nodes can be. */
+    private static final Duration STUCK_AFTER = Duration.ofMillis(9500);
 
     private static final Duration MAX_WAIT_FOR_LOST = Duration.ofSeconds(1);
     /** Cuts stop for less than this in a failover, so a node whose newest is older has been paused or cut off. */
@@ -102,7 +106,7 @@ final class CutBoard implements Cuts {
         long now = scheduler.nanoTime();
         return now - waiter.sinceNanos() < MAX_WAIT_FOR_FRESHER.toNanos()
                 && ageOf(cuts.lastEntry().getValue(), now).compareTo(OUT_OF_TOUCH_AFTER) > 0
-                && !hasLostGroup(waiter.wanted(), OUT_OF_TOUCH_AFTER.dividedBy(2));
+                && !hasLostGroup(waiter.wanted(), _ -> OUT_OF_TOUCH_AFTER.dividedBy(2));
     }
 
     Duration ageOf(DatedCut dated, long nowNanos) {
@@ -197,13 +201,21 @@ final class CutBoard implements Cuts {
     }
 
     private Duration patienceFor(Wanted wanted) {
-        return hasLostGroup(wanted, LOST_AFTER) ? MAX_WAIT_FOR_LOST : MAX_WAIT;
+        return hasLostGroup(wanted, group -> hasMajorityUp(group) ? STUCK_AFTER : LOST_AFTER)
+                ? MAX_WAIT_FOR_LOST
+                : MAX_WAIT;
     }
 
-    private boolean hasLostGroup(Wanted wanted, Duration silence) {
+    private boolean hasMajorityUp(GroupInfo group) {
+        return 2 * group.members().stream().filter(catalog.state()::isUp).count()
+                > group.members().size();
+    }
+
+    private boolean hasLostGroup(Wanted wanted, Function<GroupInfo, Duration> silence) {
         return wanted.indices().stream()
                 .flatMap(index -> index.groups().stream())
-                .anyMatch(group -> silentGroupMillis.getOrDefault(group.id(), 0L) > silence.toMillis());
+                .anyMatch(group -> silentGroupMillis.getOrDefault(group.id(), 0L)
+                        > silence.apply(group).toMillis());
     }
 
     private CutlineException refusal(Wanted wanted, long now) {

@@ -1,13 +1,13 @@
 package io.cutline.cut;
 
-import java.util.LinkedHashMap;
-import java.util.Optional;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
@@ -27,7 +27,12 @@ final class CutCalls {
      * @param troubles absent from a voter that does not assemble, and only keeps its readings fresh
      * @param waitNanos how long the reply may wait for answers
      */
-    record Beat(Optional<Troubles> troubles, List<String> below, List<Question> questions, List<Publication> publications, long waitNanos) {}
+    record Beat(
+            Optional<Troubles> troubles,
+            List<String> below,
+            List<Question> questions,
+            List<Publication> publications,
+            long waitNanos) {}
 
     /**
      * @param reading taken as the reply left

@@ -1,6 +1,5 @@
 package io.cutline.cut;
 
-import io.cutline.net.state.ClusterState;
 import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.Timeline;
@@ -11,6 +10,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Tree;
 import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.MetadataBlob;
@@ -34,7 +34,7 @@ import java.util.random.RandomGenerator;
 public final class CutService implements Cuts {
     private static final Duration MAX_VISIBILITY_WAIT = Duration.ofSeconds(5);
     private static final Duration STAND_BY_EVERY = Duration.ofMillis(500);
- private static final CompletableFuture<Rpc.Empty> DONE = CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
+    private static final CompletableFuture<Rpc.Empty> DONE = CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
 
     private final Transport transport;
     private final Scheduler scheduler;
@@ -46,7 +46,7 @@ public final class CutService implements Cuts {
     private final CutRetention retention;
     private final Branches branches;
     private final Echoes echoes;
- private final Arrivals arrivals;
+    private final Arrivals arrivals;
     private final CheckedShards checkedShards;
     private final long clock;
     private volatile Set<UUID> unprovenGroups = Set.of();
@@ -83,7 +83,7 @@ public final class CutService implements Cuts {
         this.recent = new RecentCuts(transport, scheduler, catalog, board, tree);
         this.retention = new CutRetention(transport, scheduler, catalog, shards, board, recent, tree);
         this.branches = new Branches(transport, scheduler, health, catalog, tree);
- this.echoes = new Echoes(scheduler);
+        this.echoes = new Echoes(scheduler);
         this.arrivals = new Arrivals(transport, scheduler, catalog, board, tree);
         this.checkedShards = new CheckedShards(shards, catalog, board);
         this.clock = random.nextLong();
@@ -103,7 +103,8 @@ public final class CutService implements Cuts {
                     .thenApply(answered -> {
                         long onwardNanos = branches.onwardNanos(beat.below());
                         long now = scheduler.nanoTime();
-                        return new CutCalls.Echo(new CutCalls.Reading(clock, now, onwardNanos), now - arrivedNanos, answered);
+                        return new CutCalls.Echo(
+                                new CutCalls.Reading(clock, now, onwardNanos), now - arrivedNanos, answered);
                     });
         });
         transport.serve(CutCalls.RETAIN, (from, retain) -> {
@@ -115,7 +116,7 @@ public final class CutService implements Cuts {
         recent.serve();
         scheduler.repeat(() -> Timings.of(catalog.state()).beat(), this::tick);
         scheduler.repeat(STAND_BY_EVERY, this::standBy);
- scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
+        scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
         scheduler.repeat(CheckedShards.REVIEW_EVERY, checkedShards::review);
     }
 
@@ -142,7 +143,9 @@ public final class CutService implements Cuts {
 
     private void standBy() {
         ClusterState state = catalog.state();
-        if (assembler.isEmpty() && state.metadata().members().contains(transport.self()) && state.indices().values().stream().anyMatch(IndexInfo::open)) {
+        if (assembler.isEmpty()
+                && state.metadata().members().contains(transport.self())
+                && state.indices().values().stream().anyMatch(IndexInfo::open)) {
             branches.standBy(List.copyOf(state.nodes().keySet()));
         }
     }
@@ -154,11 +157,18 @@ public final class CutService implements Cuts {
         CutCalls.Troubles troubles = beat.troubles().get();
         board.noteTroubles(troubles);
         unprovenGroups = troubles.unprovenGroups();
-        List<CutCalls.Publication> publications = beat.publications().stream().filter(each -> each.before().clock() == clock).toList();
-        publications.forEach(each -> branches.publish(each.below(), each.cut(), each.before().nanos()));
-        beat.questions().stream().filter(question -> question.bracket().clock() == clock).forEach(question -> ask(parent, question));
-        CompletableFuture<?> replies = beat.below().isEmpty() ? DONE : branches.beat(beat.below(), troubles, beat.waitNanos() * 3 / 4);
-        publications.forEach(each -> accept(new DatedCut(each.cut(), each.before().nanos())));
+        List<CutCalls.Publication> publications = beat.publications().stream()
+                .filter(each -> each.before().clock() == clock)
+                .toList();
+        publications.forEach(
+                each -> branches.publish(each.below(), each.cut(), each.before().nanos()));
+        beat.questions().stream()
+                .filter(question -> question.bracket().clock() == clock)
+                .forEach(question -> ask(parent, question));
+        CompletableFuture<?> replies =
+                beat.below().isEmpty() ? DONE : branches.beat(beat.below(), troubles, beat.waitNanos() * 3 / 4);
+        publications.forEach(
+                each -> accept(new DatedCut(each.cut(), each.before().nanos())));
         return echoes.collect(parent, replies, Duration.ofNanos(beat.waitNanos()));
     }
 

@@ -1,6 +1,8 @@
 package io.cutline.cut;
 
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.cut.CutCalls.Answers;
+import io.cutline.cut.CutCalls.Bracket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,8 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import io.cutline.cut.CutCalls.Answers;
-import io.cutline.cut.CutCalls.Bracket;
 
 /**
  * The answers that this node has for its parents in the tree. The reply to a beat waits a little for them, and any that come later go with
@@ -42,7 +42,10 @@ final class Echoes {
     /** They must hold for any instant at which this node's clock was within the bracket. */
     void add(String parent, Bracket bracket, Answers answers) {
         if (!answers.groups().isEmpty()) {
-            outbox(parent).answers.computeIfAbsent(bracket, _ -> new ArrayList<>()).add(answers);
+            outbox(parent)
+                    .answers
+                    .computeIfAbsent(bracket, _ -> new ArrayList<>())
+                    .add(answers);
         }
     }
 
@@ -52,7 +55,7 @@ final class Echoes {
     }
 
     /** Gives what there is, once the children have replied and nothing is awaited, or when the time is up. */
- CompletableFuture<List<CutCalls.Answered>> collect(String parent, CompletableFuture<?> children, Duration limit) {
+    CompletableFuture<List<CutCalls.Answered>> collect(String parent, CompletableFuture<?> children, Duration limit) {
         Outbox outbox = outbox(parent);
         outbox.awaited.removeIf(CompletableFuture::isDone);
         if (outbox.awaited.isEmpty() && children.isDone()) {
@@ -60,11 +63,14 @@ final class Echoes {
         }
         CompletableFuture<Void> due = new CompletableFuture<>();
         Scheduler.Timer timer = scheduler.schedule(limit, () -> due.complete(null));
-        CompletableFuture.allOf(children, CompletableFuture.allOf(outbox.awaited.toArray(CompletableFuture<?>[]::new))).whenComplete((_, _) -> due.complete(null));
-        return due.thenApplyAsync(_ -> {
-            timer.cancel();
-            return drain(outbox);
-        }, scheduler);
+        CompletableFuture.allOf(children, CompletableFuture.allOf(outbox.awaited.toArray(CompletableFuture<?>[]::new)))
+                .whenComplete((_, _) -> due.complete(null));
+        return due.thenApplyAsync(
+                _ -> {
+                    timer.cancel();
+                    return drain(outbox);
+                },
+                scheduler);
     }
 
     private static List<CutCalls.Answered> drain(Outbox outbox) {

@@ -18,8 +18,6 @@ final class Inquiry {
         void ask(Bracket bracket, Consumer<Answers> answers);
     }
 
-    
-
     private final long early;
     private final long late;
     private final long sinceNanos;
@@ -27,7 +25,7 @@ final class Inquiry {
     private final Call call;
     private final Consumer<Answers> answers;
     private final CompletableFuture<Void> borneOut = new CompletableFuture<>();
-    
+
     private Optional<Bracket> forecast = Optional.empty();
 
     /** At the instant, this node's clock read from {@code early} to {@code late}. */
@@ -46,17 +44,13 @@ final class Inquiry {
         this.answers = answers;
     }
 
-    
-
     /** True when nothing is left to ask. */
     boolean pursue(long nowNanos) {
         if (nowNanos - sinceNanos > CutCalls.ROUND_LIMIT.toNanos()) {
             return true;
         }
         Optional<Bracket> bracket = clock.get().flatMap(samples -> samples.bracket(early, late));
-        bracket.ifPresentOrElse(
-                this::settle,
-                () -> forecast = forecast.or(this::askAhead));
+        bracket.ifPresentOrElse(this::settle, () -> forecast = forecast.or(this::askAhead));
         return bracket.isPresent();
     }
 

@@ -1,6 +1,8 @@
 package io.cutline.cut;
 
+import io.cutline.net.health.Peer;
 import io.cutline.net.state.Timings;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,8 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import io.cutline.net.health.Peer;
-import java.time.Duration;
 
 /** What a node knows of one child in the tree: its clock, how promptly it gives readings of that, and what the next beat is to tell it. */
 final class Link {
@@ -40,7 +40,7 @@ final class Link {
     private long passedOverUntilNanos;
 
     Link(long nowNanos, Supplier<Timings> timings) {
- this.timings = timings;
+        this.timings = timings;
         probedNanos = nowNanos;
         passedOverUntilNanos = nowNanos;
     }
@@ -73,7 +73,8 @@ final class Link {
 
     /** Counted in probes and not in time, so that a pause of this node is not blamed on its children. */
     private int lateProbes() {
-        return (int) Math.max(FEWEST_LATE_PROBES, LATE_AFTER.toNanos() / timings.get().beat().toNanos());
+        return (int) Math.max(
+                FEWEST_LATE_PROBES, LATE_AFTER.toNanos() / timings.get().beat().toNanos());
     }
 
     void ask(CutCalls.Question question, Consumer<CutCalls.Answers> listener, long nowNanos) {
@@ -100,7 +101,8 @@ final class Link {
         if (isStale(nowNanos)) {
             probesSinceAnswer = 0;
         }
-        lagNanos = Math.max(lagNanos(nowNanos), probesSinceAnswer++ * timings.get().beat().toNanos() - waitNanos);
+        lagNanos = Math.max(
+                lagNanos(nowNanos), probesSinceAnswer++ * timings.get().beat().toNanos() - waitNanos);
         silent = probesSinceAnswer > lateProbes();
         probedNanos = nowNanos;
         probesSincePrompt = Math.min(probesSincePrompt + 1, lateProbes());
@@ -121,7 +123,9 @@ final class Link {
             passOver(receivedNanos);
         }
         for (CutCalls.Answered answered : echo.answered()) {
-            asked.stream().filter(question -> question.bracket().equals(answered.bracket())).toList()
+            asked.stream()
+                    .filter(question -> question.bracket().equals(answered.bracket()))
+                    .toList()
                     .forEach(question -> question.listener().accept(answered.answers()));
         }
     }

@@ -110,6 +110,18 @@ class CutServiceTest {
     }
 
     @Test
+    void aQueryWaitsForANewIndexWhoseNodesAreUpAndSlowToElect() {
+        CutWorld young = new CutWorld(1, CutWorld.Bug.NONE, CutWorld.Shape.FLAT);
+        young.declining.add(young.groups.getFirst().id());
+        young.sim.after(Duration.ofSeconds(8), young.declining::clear);
+        // As long as a write waits to be visible.
+        young.sim.run(Duration.ofSeconds(5));
+        CompletableFuture<CutLease> lease = young.cuts("n1").acquire(young.wanted(true, "a"));
+        young.sim.runUntil(lease::isDone, Duration.ofSeconds(5));
+        assertThat(lease).isCompleted();
+    }
+
+    @Test
     void anIndexWhoseGroupsAreHeardOnlyByTurnsHoldsUpNoOther() {
         for (int second = 0; second < 40; second++) {
             world.declining.clear();

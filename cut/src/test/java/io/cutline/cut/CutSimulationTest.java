@@ -42,6 +42,15 @@ class CutSimulationTest {
     }
 
     @Test
+    void norIsAnyWithOneBeatACut() {
+        Seeds.run(
+                40,
+                100,
+                seed -> assertThat(new Story(seed, CutWorld.Bug.NONE, CutWorld.Shape.SMALL).run())
+                        .isEmpty());
+    }
+
+    @Test
     void norIsAnyWhileOnlyADeposedLeaderIsHeard() {
         for (CutWorld.Shape shape : SHAPES) {
             Seeds.run(

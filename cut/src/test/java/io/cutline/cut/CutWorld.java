@@ -16,6 +16,8 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.MetadataBlob;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.NodeTraits;
+import io.cutline.net.state.Timings;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine;
@@ -44,18 +46,22 @@ import java.util.stream.Stream;
 /** Simulated nodes that run the real timelines and cut service over model logs, with writers and readers. */
 final class CutWorld {
     /** Each of a group's numbers stands for three nodes in a row, from that one on. Index c, if any, has no replicas. */
-    record Shape(int nodes, Tree tree, int[] groupsOfA, int[] groupsOfB, int[] groupsOfC) {
+    record Shape(int nodes, Tree tree, int[] groupsOfA, int[] groupsOfB, int[] groupsOfC, NodeTraits traits) {
         static final Shape FLAT = new Shape(5, Tree.DEFAULT, new int[] {0, 1}, new int[] {2});
 
         /** Three levels, with leaders at each. */
         static final Shape DEEP = new Shape(10, new Tree(2), new int[] {0, 2}, new int[] {4, 6});
 
+        /** Enough small nodes for one beat a cut. The metadata's voters are listed, and so stand by. */
+        static final Shape SMALL = new Shape(
+                17, new Tree(3), new int[] {0, 2}, new int[] {4, 8}, new int[0], new NodeTraits(1, true, true));
+
         Shape(int nodes, Tree tree, int[] groupsOfA, int[] groupsOfB) {
-            this(nodes, tree, groupsOfA, groupsOfB, new int[0]);
+            this(nodes, tree, groupsOfA, groupsOfB, new int[0], NodeTraits.DEFAULT);
         }
 
         Shape withLoneShardsOn(int... holders) {
-            return new Shape(nodes, tree, groupsOfA, groupsOfB, holders);
+            return new Shape(nodes, tree, groupsOfA, groupsOfB, holders, traits);
         }
     }
 
@@ -123,11 +129,14 @@ final class CutWorld {
                 .toList();
         this.metadata = new ModelLog<>(sim, nodes.subList(0, 3));
         Map<String, NodeInfo> infos = new TreeMap<>();
-        nodes.forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", "", true, false)));
+        nodes.forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", "", true, false, shape.traits())));
         state = new ClusterState(
                 1, infos, Map.of("a", index("a", 3, shape.groupsOfA()), "b", index("b", 3, shape.groupsOfB())));
         if (shape.groupsOfC().length > 0) {
             state = state.withIndex(index("c", 1, shape.groupsOfC()));
+        }
+        if (Timings.of(state).areSparing()) {
+            state = state.withVoters(new GroupInfo(new UUID(0, 0), 0, 0, metadata.members(), metadata.members()));
         }
         nodes.forEach(this::start);
         logs().forEach(log ->
@@ -168,7 +177,7 @@ final class CutWorld {
         for (Group group : groups.stream()
                 .filter(each -> each.log().members().contains(name))
                 .toList()) {
-            Timeline timeline = new Timeline(node);
+            Timeline timeline = new Timeline(node, () -> Timings.of(state));
             List<Timeline.Note> notes = new ArrayList<>();
             AtomicReference<Lineage> lineage = new AtomicReference<>(Lineage.unknownThrough(Machine.Position.NONE));
             timeline.committed(new long[] {-1}, lineage.get());

@@ -1,11 +1,11 @@
 package io.cutline.cut;
 
-import io.cutline.net.state.Timings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cut.CutCalls.Answers;
 import io.cutline.cut.CutCalls.Bracket;
 import io.cutline.cut.CutCalls.Reading;
+import io.cutline.net.state.Timings;
 import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimClock;
 import io.cutline.simulation.Simulation;
@@ -15,7 +15,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -87,7 +86,7 @@ class InquiryTest {
                 probeFor(Timings.DEFAULT.beat());
             }
             sim.run(CutCalls.ROUND_LIMIT);
-            
+
             return truth;
         }
 
@@ -98,7 +97,9 @@ class InquiryTest {
                     long arrived = clock.nanoTime();
                     sim.after(upTo(40), () -> {
                         Reading reading = new Reading(CLOCK, clock.nanoTime());
-                        sim.after(back.plus(upTo(5)), () -> samples.add(sent, sim.nowNanos(), reading, reading.nanos() - arrived));
+                        sim.after(
+                                back.plus(upTo(5)),
+                                () -> samples.add(sent, sim.nowNanos(), reading, reading.nanos() - arrived));
                     });
                 });
                 sim.run(Timings.DEFAULT.beat());

@@ -33,7 +33,7 @@ final class Batcher<T, R> {
         final List<T> items = new ArrayList<>();
         final CompletableFuture<List<R>> results = new CompletableFuture<>();
         long bytes;
-        boolean followedAnother;
+
         long leftNanos;
 
         /** How long the next batch waits for this one, at most. The answer shortens it. */
@@ -73,7 +73,7 @@ final class Batcher<T, R> {
             if (leaves) {
                 close();
             } else if (place == 0) {
-                batch.followedAnother = true;
+
                 batch.timer = scheduler.schedule(Duration.ofNanos(waitNanos), () -> sendIfOpen(batch));
             }
         }
@@ -123,7 +123,7 @@ final class Batcher<T, R> {
             batch.holdsNanos = spacing.get().toNanos();
             long waitNanos = batch.leftNanos + batch.holdsNanos - scheduler.nanoTime();
             if (open.items.isEmpty()) {
-                awaited = waitNanos > 0 && batch.followedAnother ? batch : null;
+                awaited = waitNanos > 0 && batch.items.size() > 1 ? batch : null;
                 return;
             }
             if (waitNanos > 0) {

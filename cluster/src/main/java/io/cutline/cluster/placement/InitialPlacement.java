@@ -75,7 +75,7 @@ public final class InitialPlacement {
     private static int autoGroups(ClusterState state, IndexSettings settings) {
         List<String> takers = dataTakers(state);
         int width = settings.replicas() + 1;
-        int sets = setsToUse(state, takers.size() / width);
+        int sets = takers.size() / width;
         int cores = takers.stream()
                 .mapToInt(node -> state.nodes().get(node).traits().cores())
                 .max()
@@ -88,14 +88,6 @@ public final class InitialPlacement {
             count = Math.min(count, sets * FEW_GROUPS_PER_SET);
         }
         return Math.min(count, settings.shards());
-    }
-
-    /**
-     * Among many small nodes an index leaves a third of the sets to others. A set that holds both sides of a join answers twice as many calls
-     * as the rest, and so would set the rate for all.
-     */
-    private static int setsToUse(ClusterState state, int all) {
-        return Timings.of(state).areSparing() ? Math.min(all, Math.max(MANY_SETS, 2 * all / 3)) : all;
     }
 
     /** The nodes of each of so many groups. Groups of one set come together, so that a set holds one range of shards. */

@@ -27,6 +27,24 @@ class BatcherTest {
     }
 
     @Test
+    void onlyWritersThatOverlapAreSpaced() {
+        List<Long> leftMillis = new ArrayList<>();
+        Batcher<String, String> spaced =
+                new Batcher<>(sim.start("m"), Duration.ofMillis(20), () -> Duration.ofMillis(150), items -> {
+                    leftMillis.add(Duration.ofNanos(sim.nowNanos()).toMillis());
+                    CompletableFuture<List<String>> answer = new CompletableFuture<>();
+                    sim.after(Duration.ofMillis(10), () -> answer.complete(items));
+                    return answer;
+                });
+        spaced.add("a", 1).thenRun(() -> {
+            spaced.add("b", 1);
+            spaced.add("c", 1).thenRun(() -> spaced.add("d", 1));
+        });
+        sim.run(Duration.ofSeconds(1));
+        assertThat(leftMillis).containsExactly(0L, 10L, 160L, 170L);
+    }
+
+    @Test
     void whatArrivesMeanwhileLeavesTogetherAndEachGetsItsOwnResult() {
         batcher.add("a", 1);
         batcher.add("b", 1).cancel(false);

@@ -1,7 +1,7 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.net.state.Timings;
 import io.cutline.core.settings.NodeSetting;
+import io.cutline.net.state.Timings;
 
 /**
  * When scans go through relays.
@@ -16,9 +16,9 @@ public record Branching(int treeAbove, int fanOut) {
     public static final Branching FLAT = new Branching(Integer.MAX_VALUE, DEFAULT.fanOut);
 
     /** Three levels reach 512 sets. */
- private static final int SMALL_FAN_OUT = Integer.getInteger("fan", 8);
+    private static final int SMALL_FAN_OUT = 8;
 
- public Branching {
+    public Branching {
         if (treeAbove < 1 || fanOut < 2) {
             throw new IllegalArgumentException("cutline.tree_above must be at least 1, and cutline.fan_out at least 2");
         }

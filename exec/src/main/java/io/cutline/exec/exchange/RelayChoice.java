@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+
 /**
  * The relays that one node uses for ranges of groups, in one state of the cluster. As a rule they are the replicas of one of the groups. But
  * relaying takes more of a small node than its own scans do, so among those it is spread over all that have no other duty. Thread-safe.
@@ -27,14 +28,15 @@ final class RelayChoice {
     private record Range(UUID index, int firstShard, int lastShard, int groups) {}
 
     private final long version;
- private final double place;
- private final boolean sparing;
+    private final double place;
+    private final boolean sparing;
     private final Set<String> excused = new HashSet<>();
-    private final Cache<Range, List<String>> chosen = CacheBuilder.newBuilder().maximumSize(1024).build();
+    private final Cache<Range, List<String>> chosen =
+            CacheBuilder.newBuilder().maximumSize(1024).build();
 
     RelayChoice(String self, ClusterState state) {
- place = placeOf(self, state);
- sparing = Timings.of(state).areSparing();
+        place = placeOf(self, state);
+        sparing = Timings.of(state).areSparing();
         version = state.version();
         excused.add(self);
         excused.addAll(state.metadata().members());
@@ -65,7 +67,8 @@ final class RelayChoice {
         if (!sparing) {
             return home(groups).nodes();
         }
-        Range range = new Range(index, groups.getFirst().homeShard(), groups.getLast().homeShard(), groups.size());
+        Range range =
+                new Range(index, groups.getFirst().homeShard(), groups.getLast().homeShard(), groups.size());
         return chosen.asMap().computeIfAbsent(range, _ -> choose(groups));
     }
 

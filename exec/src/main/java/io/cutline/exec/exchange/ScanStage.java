@@ -38,8 +38,11 @@ final class ScanStage implements Stage<Packed> {
     /** A relay only leaves the verdict to the coordinator, and should not add much to its wait. */
     private static final Limits ON_RELAY = new Limits(2, ON_COORDINATOR.hedgeAfter(), Duration.ofSeconds(1));
 
-    /** A relay gets time for a hedge of its own, which costs one request and not a whole range. */
-    private static final int RELAY_PATIENCE = Integer.getInteger("pat", 2);
+    /**
+     * A relay gets time for a hedge of its own, which costs one request and not a whole range. Among small nodes its usual time has such
+     * hedges in it.
+     */
+    private static final int RELAY_PATIENCE = 2;
 
     private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(15);
     private static final long REFUSAL_NANOS = Duration.ofMillis(20).toNanos();
@@ -337,6 +340,9 @@ final class ScanStage implements Stage<Packed> {
             long lostNanos = Math.max(0, tookNanos - usefulNanos);
             peer.delayed(lostNanos);
             if (to.relay()) {
+                if (small) {
+                    peer.queued(Math.max(0, tookNanos - work.busyNanos()));
+                }
                 return work.queue();
             }
             long queuedNanos = small ? lostNanos : work.busyNanos() - work.cpuNanos();
@@ -365,7 +371,10 @@ final class ScanStage implements Stage<Packed> {
         @Override
         public OptionalLong patienceNanos() {
             long nanos = tracker().patienceNanos(request.cursors().size(), job.bytes());
-            return background ? OptionalLong.empty() : OptionalLong.of(to.relay() ? RELAY_PATIENCE * nanos : nanos);
+            return background
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(
+                            to.relay() && !exchanges.health.timings().areSparing() ? RELAY_PATIENCE * nanos : nanos);
         }
 
         /** Relays have a pace of their own, and another at each level. */

@@ -1,27 +1,23 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.net.state.ClusterState;
-import java.util.Optional;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.cutline.net.relay.Tree;
 import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.Timings;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Divides one node's scans into splits: one for each group if those are few, or else one for each range of groups. Thread-safe. */
 final class Splits {
     private static final int CHAINS_KEPT = 256;
-    
 
     private final Branching branching;
     private final String self;
@@ -31,7 +27,7 @@ final class Splits {
 
     private volatile Optional<RelayChoice> relays = Optional.empty();
 
- Splits(Branching branching, String self, Catalog catalog) {
+    Splits(Branching branching, String self, Catalog catalog) {
         this.catalog = catalog;
         this.branching = branching;
         this.self = self;
@@ -46,7 +42,7 @@ final class Splits {
         splits.sort(Comparator.comparingInt(split -> chain.places().get(split.homeShard())));
         int tasks = chain.tasksFor(splits.size());
         int fanOut = branching.under(Timings.of(catalog.state())).fanOut();
- boolean few = onRelay ? tasks <= fanOut : chain.nodes() <= branching.treeAbove();
+        boolean few = onRelay ? tasks <= fanOut : chain.nodes() <= branching.treeAbove();
         return few ? splits : ranges(job.index(), splits, Math.max(2, new Tree(fanOut).width(tasks)));
     }
 
@@ -67,8 +63,9 @@ final class Splits {
     /** @param count at least two, so that each level of a tree has less to do than the one above */
     private List<Split> ranges(IndexInfo index, List<Split> groups, int count) {
         List<Split> ranges = new ArrayList<>();
+        int reach = Timings.of(catalog.state()).areSparing() ? (groups.size() / count - 1) / 2 : 0;
         for (int i = 1, from = 0; i <= count; i++) {
-            int to = i == count ? groups.size() : boundaryNear(i * groups.size() / count, groups, (groups.size() / count - 1) / 2);
+            int to = i == count ? groups.size() : boundaryNear(i * groups.size() / count, groups, reach);
             List<Split> range = groups.subList(from, to);
             ranges.add(range.size() == 1 ? range.getFirst() : range(index, range));
             from = to;
@@ -92,10 +89,12 @@ final class Splits {
         ClusterState state = catalog.state();
         RelayChoice choice = relays.filter(known -> known.isFor(state)).orElseGet(() -> new RelayChoice(self, state));
         relays = Optional.of(choice);
-        return new Split(Split.Kind.RANGE, Split.cursorsOf(groups), choice.home(groups).homeShard(), choice.of(index.uuid(), groups));
+        return new Split(
+                Split.Kind.RANGE,
+                Split.cursorsOf(groups),
+                choice.home(groups).homeShard(),
+                choice.of(index.uuid(), groups));
     }
-
-    
 
     private Chain chain(IndexInfo index) {
         return chains.asMap()

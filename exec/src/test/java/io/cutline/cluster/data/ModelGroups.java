@@ -62,7 +62,7 @@ public final class ModelGroups implements Timelines {
     private final LedgerChecks ledger;
     private final Map<UUID, Truth> truths;
     private Timings timings = Timings.DEFAULT;
- private final Set<UUID> assigned = new HashSet<>();
+    private final Set<UUID> assigned = new HashSet<>();
     private final Map<UUID, Copy> copies = new LinkedHashMap<>();
 
     public ModelGroups(
@@ -87,7 +87,7 @@ public final class ModelGroups implements Timelines {
                         .orElseGet(GroupCalls.Leading.No::new)));
         detours.serve(GroupCalls.REQUEST, (_, request) -> write(request));
         catalog.listen(state -> timings = Timings.of(state));
- catalog.listen(state -> state.dataGroups()
+        catalog.listen(state -> state.dataGroups()
                 .filter(group -> group.members().contains(node.self()) && assigned.add(group.id()))
                 .forEach(group -> machine.compute(OPENING, () -> copies.put(group.id(), new Copy(group)))));
     }
