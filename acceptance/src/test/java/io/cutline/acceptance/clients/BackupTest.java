@@ -268,7 +268,7 @@ class BackupTest {
         assertThat(run(fresh, "restore").output()).contains("the backup has format 4");
         assertThat(fresh.rest(0).get("/fragile").status()).isEqualTo(404);
 
-        forgeManifest("\"format\" : 3", "\"format\" : 2");
+        forgeManifest("\"format\" : 4", "\"format\" : 3");
         forgeManifest("\"hashSum\" : -?\\d+", "\"hashSum\" : 7");
         Program restore = run(fresh, "restore");
         assertThat(restore.output()).contains("fragile differs from the backup");

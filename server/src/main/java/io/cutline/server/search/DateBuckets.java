@@ -24,7 +24,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Order;
 
 /**
  * The {@code date_histogram} aggregation. SQL finds the buckets that have documents, and the empty ones are added here. Keys are microseconds.

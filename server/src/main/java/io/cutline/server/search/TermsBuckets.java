@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import org.junit.jupiter.api.Order;
 
 /** The {@code terms} aggregation. Its counts are exact, so the options that trade their error for time change nothing. */
 record TermsBuckets(Input input, OptionalLong size, long leastCount, List<Order> order, Dates dates)

@@ -168,11 +168,7 @@ record CsvLayout(
                 if (2 * widths.stream().filter(width -> width == header).count() > widths.size()) {
                     fitting.add(each);
                 }
-            } else if (2
-                            * widths.stream()
-                                    .filter(width -> width > 1 && width.equals(widths.getLast()))
-                                    .count()
-                    > widths.size()) {
+            } else if (isMostlyOfSeveral(widths)) {
                 belowHeader.add(each);
             }
         }
@@ -189,6 +185,12 @@ record CsvLayout(
                     "spaces may part its cells or belong to its one column; give --delimiter space, or --delimiter , for one column");
         }
         return likely.isEmpty() ? usual : likely.getFirst();
+    }
+
+    private static boolean isMostlyOfSeveral(List<Integer> widths) {
+        return widths.stream()
+                .distinct()
+                .anyMatch(width -> width > 1 && 2 * Collections.frequency(widths, width) > widths.size());
     }
 
     private static boolean mayBePartedBySpaces(TextFile file, int skip, String firstLine) throws IOException {

@@ -136,6 +136,7 @@ class DataFileTest {
                 arguments("v\n12/31/99\n", "'M/d/yy'", "--date-format M/d/yy", "{'v':'1999-12-31'}"),
                 arguments("a;b,c\nx;1,5\n", "both ',' and ';'", "--delimiter ;", "'b,c':1.5"),
                 arguments("Report\na;b\n1;2\n3;4\n", "line 1 names one column", "--skip 1", "{'a':1,'b':2}"),
+                arguments("```\na,b\n1,2\n3,4\n```\n", "line 1 names one column", "--skip 1", "{'a':1,'b':2}"),
                 arguments("Report,\na,b\n1,2\n", "line 1 gives no name", "--skip 1", "{'a':1,'b':2}"),
                 arguments("n\tv\n1\t\"Jumbo\"\n", "line 2", "--no-quotes", "'v':'\\'Jumbo\\''"));
     }
