@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,8 +51,8 @@ public final class SimNode implements Scheduler, Transport {
     private Optional<SimCore> core = Optional.empty();
     private Replies replies = (_, _, _, _) -> {};
     private Consumer<String> closures = _ -> {};
-    /** On a core, the calls that have reached it and are not yet answered, with their callers. */
-    private final Map<CompletableFuture<?>, SimNode> unanswered = new LinkedHashMap<>();
+    /** On a core, the calls that have reached it and are not yet answered. */
+    private final Set<Call<?, ?>> unanswered = new LinkedHashSet<>();
 
     SimNode(Simulation simulation, String name) {
         this.simulation = simulation;
@@ -115,8 +115,7 @@ public final class SimNode implements Scheduler, Transport {
     /** As {@link #crash}, for a process on a core whose machine lives on, and so closes its connections. */
     public void kill() {
         crash();
-        unanswered.forEach((reply, caller) ->
-                caller.receive(name, () -> reply.completeExceptionally(new NoReply(name, "the connection closed"))));
+        unanswered.forEach(call -> call.caller().receive(name, () -> call.reply().completeExceptionally(new NoReply(name, "the connection closed"))));
         unanswered.clear();
         peers.forEach(peer ->
                 simulation.node(peer).ifPresent(node -> node.receive(name, () -> node.closures.accept(name))));
@@ -253,7 +252,7 @@ public final class SimNode implements Scheduler, Transport {
 
     private void arrive(Call<?, ?> call) {
         if (core.isPresent()) {
-            unanswered.put(call.reply(), call.caller());
+            unanswered.add(call);
         }
         take(call.caller().name, call.rpc().lane(), call.bytes(), () -> handle(call));
     }
@@ -276,7 +275,7 @@ public final class SimNode implements Scheduler, Transport {
         }
         CompletableFuture<R> answer = start(handler, caller.name, call.request().get());
         reply.whenComplete((_, _) -> {
-            unanswered.remove(reply);
+            core.ifPresent(_ -> unanswered.remove(call));
             if (reply.isCancelled()) {
                 caller.tell(this, Rpc.Lane.CONTROL, 0, () -> answer.cancel(false));
             }
