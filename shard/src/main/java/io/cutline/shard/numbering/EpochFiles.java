@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -22,12 +23,17 @@ public final class EpochFiles {
     private static final String PREFIX = "numbering-";
     private static final String UNFINISHED = ".unfinished";
 
+    /** About twenty times what a file takes, so that numberings never take the room that writes need. */
+    private static final int FREE_BYTES_PER_ROW = 1000;
+
     private final Directory disk;
     private final Directory checking;
+    private final LongSupplier freeBytes;
     private int pins;
 
     /** @param checking the same folder, whose inputs give out no byte that differs from what was written */
-    public EpochFiles(Directory disk, Directory checking) {
+    public EpochFiles(Directory disk, Directory checking, LongSupplier freeBytes) {
+        this.freeBytes = freeBytes;
         this.disk = disk;
         this.checking = checking;
     }
@@ -40,6 +46,10 @@ public final class EpochFiles {
         return Arrays.stream(disk.listAll())
                 .filter(name -> name.startsWith(PREFIX))
                 .toList();
+    }
+
+    boolean hasRoomFor(long rows) {
+        return freeBytes.getAsLong() >= FREE_BYTES_PER_ROW * rows;
     }
 
     boolean has(Epoch epoch) throws IOException {

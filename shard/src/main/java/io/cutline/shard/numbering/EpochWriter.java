@@ -25,6 +25,9 @@ final class EpochWriter {
     static void write(
             Epoch epoch, PartsReader reader, Optional<NumberedReader> previous, ColumnCache cache, EpochFiles files)
             throws IOException {
+        if (!files.hasRoomFor(reader.source().count())) {
+            throw new IOException("the disk is nearly full");
+        }
         StoredRows rows = StoredRows.visible(cache, reader);
         int[] rankOfNumber = sort(rows, epoch.order());
         if (previous.isPresent()) {

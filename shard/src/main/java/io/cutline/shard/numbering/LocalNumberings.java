@@ -212,7 +212,9 @@ public final class LocalNumberings implements Numberings {
         try (reader) {
             wish = renewal.wish(demandOf(renewal.shard(), renewal.key()), (PartsReader) reader);
         }
-        if (wish.isEmpty() || (!wish.get().urgent() && nextRenewalTick >= room.tick() + 1)) {
+        if (wish.isEmpty()
+                || (!wish.get().urgent() && nextRenewalTick >= room.tick() + 1)
+                || !renewal.shard().couldSort()) {
             return;
         }
         if (!wish.get().urgent()) {

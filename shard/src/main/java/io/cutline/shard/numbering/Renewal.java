@@ -68,9 +68,7 @@ final class Renewal {
 
     /** False while an entry of its own may be under way. */
     boolean mayTry() {
-        return room.tick() >= nextTryTick
-                && scans.get() > 0
-                && EpochWriter.BYTES_PER_ROW * shard.shard().count() <= room.budgetBytes();
+        return room.tick() >= nextTryTick && scans.get() > 0;
     }
 
     /** For one thread. */

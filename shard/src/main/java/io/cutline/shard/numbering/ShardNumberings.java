@@ -128,6 +128,11 @@ public final class ShardNumberings implements AutoCloseable {
         return nextEpoch;
     }
 
+    /** Whether it has the memory and the disk for another epoch. */
+    boolean couldSort() {
+        return EpochWriter.BYTES_PER_ROW * shard.count() <= room.budgetBytes() && files.hasRoomFor(shard.count());
+    }
+
     boolean awaitsAny() {
         return all().stream().anyMatch(LocalEpoch::isAwaited);
     }

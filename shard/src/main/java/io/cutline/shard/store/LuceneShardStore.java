@@ -122,8 +122,12 @@ public final class LuceneShardStore implements ShardStore {
         try {
             SegmentWriter writer = new SegmentWriter(files, settings, workshop);
             opened = writer;
-            LuceneShard shard =
-                    new LuceneShard(writer, new EpochFiles(files.getDelegate(), files), settings, workshop, onFailure);
+            LuceneShard shard = new LuceneShard(
+                    writer,
+                    new EpochFiles(files.getDelegate(), files, files::freeDiskBytes),
+                    settings,
+                    workshop,
+                    onFailure);
             register(shard);
             shard.warmUp();
             return shard;

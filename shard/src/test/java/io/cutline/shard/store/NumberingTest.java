@@ -34,9 +34,13 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -283,6 +287,39 @@ class NumberingTest {
         assertThat(select(Expr.TRUE).declined()).hasSize(1);
         assertThat(scanFor(10, KEY, Expr.TRUE)).hasSize(1);
         assertThat(set(Expr.TRUE).size()).isEqualTo(100);
+    }
+
+    @Test
+    void aDiskThatIsNearlyFullGetsNoFile() throws IOException {
+        ManualBackground background = new ManualBackground();
+        try (var store =
+                new LuceneShardStore(OneShard.ROOMY, background::nanoTime, background, this::withNoFreeSpace)) {
+            store.numberings().proposeThrough((_, _, entry) -> CompletableFuture.completedFuture(proposals.add(entry)));
+            Shard shard = OneShard.open(store, root.resolve("full"));
+            shard.apply(
+                    new Shard.Stamp(0, 1, 0),
+                    OneShard.MAPPING,
+                    List.of(document("a", 1), new Write.Renumber(KEY, List.of(), 0)));
+            try (ShardReader reader = Scans.open(shard, 0)) {
+                for (int second = 0; second < 60; second++) {
+                    background.pass(1);
+                    background.runAll();
+                    assertThat(store.numberings().extent(reader, KEY)).isEmpty();
+                }
+            }
+        }
+        assertThat(proposals).isEmpty();
+        assertThat(root.resolve("full")).isDirectoryNotContaining("glob:**/numbering-*");
+    }
+
+    /** A folder that does not exist has none. */
+    private Directory withNoFreeSpace(Path folder) throws IOException {
+        return new MMapDirectory(folder, NoLockFactory.INSTANCE) {
+            @Override
+            public Path getDirectory() {
+                return root.resolve("nowhere");
+            }
+        };
     }
 
     @Test
