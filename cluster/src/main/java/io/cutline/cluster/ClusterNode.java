@@ -6,7 +6,7 @@ import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.data.LedgerChecks;
-import io.cutline.cluster.data.WriteAdmission;
+import io.cutline.cluster.data.WriteGate;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.Roster;
@@ -109,8 +109,12 @@ public final class ClusterNode implements AutoCloseable {
         health.disk().watch(own(new ThreadScheduler("disk")), folder::probe);
         detours = new Detours(health.transport(), pings, health, () -> catalog().state());
         PairDetours betweenReplicas = new PairDetours(health, detours);
-        RatisHost raft =
-                own(new RatisHost(betweenReplicas, own(new ThreadScheduler("raft")), health, RaftSettings.DEFAULT));
+        RatisHost raft = own(new RatisHost(
+                betweenReplicas,
+                own(new ThreadScheduler("raft")),
+                health,
+                RaftSettings.DEFAULT,
+                memory.child(MemoryUse.LOGS)));
         Scheduler scheduler = own(new ThreadScheduler("metadata", BootClock::nanoTime));
         discovery = own(new Discovery(self, config.seeds(), config.seedsKeptUp(), transport, folder));
         StoredState stored = own(new StoredState(folder, discovery));
@@ -142,7 +146,7 @@ public final class ClusterNode implements AutoCloseable {
                 new LedgerChecks(detours.withoutPings(), catalog, catalog::leader).serving(metadata::confirmed, ledger),
                 raft,
                 shardStore,
-                new WriteAdmission(config.data(), memory.child(MemoryUse.WRITES)),
+                new WriteGate(config.data(), memory.child(MemoryUse.WRITES)),
                 memory,
                 cpu,
                 InstantSource.system()));

@@ -1,6 +1,9 @@
 package io.cutline.raft;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.memory.Shares;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -38,13 +41,18 @@ public final class RatisHost implements RaftHost {
     private final Map<UUID, RatisReplica> replicas = new ConcurrentHashMap<>();
     private final LongAdder leadsLost = new LongAdder();
 
+    /** One that belongs to no node's pool. */
     public RatisHost(Transport direct, Scheduler scheduler, PeerHealth health, RaftSettings settings) {
+        this(direct, scheduler, health, settings, MemoryPool.alone(MemoryUse.LOGS, Long.MAX_VALUE));
+    }
+
+    public RatisHost(Transport direct, Scheduler scheduler, PeerHealth health, RaftSettings settings, ChildPool logs) {
         this.health = health;
         this.direct = direct;
         transport = new Mailboxes(direct, scheduler);
         this.scheduler = scheduler;
         this.settings = settings;
-        logCaches = new Shares(settings.cacheBytes());
+        logCaches = new Shares(logs.part(settings.cacheBytes()));
         termChecks = new TermChecks(transport, scheduler, health::timings, (group, incumbent) -> {
             RatisReplica replica = replicas.get(group);
             return replica == null ? OptionalLong.empty() : replica.trustedTerm(incumbent);

@@ -160,8 +160,9 @@ public final class Node implements AutoCloseable {
         warmUp.run(cluster, config.seeds());
         Budget bodies = new Budget(cluster.memory().child(MemoryUse.HTTP_REQUESTS));
         Budget longMessages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
-        // Beside the pool, so that short statements still get in when that is full.
-        Budget shortMessages = new Budget(NodeSetting.MEMORY.value() / 8);
+        // Short statements still get in when the pool is full.
+        Budget shortMessages =
+                new Budget(cluster.memory().child(MemoryUse.SHORT_REQUESTS).part(NodeSetting.MEMORY.value() / 8));
         measure(credentials);
         ports.listen(
                 sql,

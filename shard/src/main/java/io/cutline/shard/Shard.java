@@ -4,6 +4,7 @@ import io.cutline.core.data.Mapping;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One replica of one shard. Replicas that apply the same log entries give the same results and the same numbers.
@@ -12,7 +13,7 @@ import java.util.List;
  * crash the shard holds its last commit.
  */
 public interface Shard extends AutoCloseable {
-    /** A longer source may be that of a wide document, since a memtable keeps its values beside it. */
+    /** A longer source may be that of a wide document, since a flush keeps its values beside it. */
     int WIDE_SOURCE_BYTES = 1 << 20;
 
     /** A log entry's place, and its leader's wall clock, by which tombstones expire alike on every replica. */
@@ -32,6 +33,9 @@ public interface Shard extends AutoCloseable {
      * brings one without having waited here may wait for a flush in {@link #apply}.
      */
     Room awaitRoomForWideDocuments(long sourceBytes);
+
+    /** The same for writes that have yet to be logged. No logged entry waits for this room to be closed. Empty if there is none in time. */
+    Optional<Room> reserveRoomForWideDocuments(long sourceBytes, Duration patience);
 
     /** The size of all the documents that updates have rewritten since the shard opened. A replay does that work again. */
     long rewrittenBytes();

@@ -48,7 +48,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private final LedgerChecks ledger;
     private final RaftHost raftHost;
     private final ShardStore store;
-    private final WriteAdmission admission;
+    private final WriteGate gate;
     private final GroupMemory memory;
     private final InstantSource wallClock;
     private final Map<UUID, GroupReplica> replicas = new ConcurrentHashMap<>();
@@ -75,7 +75,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             LedgerChecks ledger,
             RaftHost raftHost,
             ShardStore store,
-            WriteAdmission admission,
+            WriteGate gate,
             MemoryPool pool,
             CpuScheduler cpu,
             InstantSource wallClock) {
@@ -84,14 +84,14 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         this.ledger = ledger;
         this.raftHost = raftHost;
         this.store = store;
-        this.admission = admission;
+        this.gate = gate;
         this.memory = GroupMemory.in(pool);
         this.wallClock = wallClock;
         transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
         transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));
         checkpoints = new Checkpoints(replicas::values, cpu, System::nanoTime);
         diskGauge.repeat(GAUGE_DISK_EVERY, () -> {
-            spareDiskBytes = Math.max(0, admission.spareBytes());
+            spareDiskBytes = Math.max(0, gate.spareBytes());
             replicas.values().forEach(GroupReplica::trimOutcomes);
             checkpoints.startDue(spareDiskBytes);
         });
@@ -111,7 +111,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         try {
             RaftReplica raft =
                     raftHost.open(group.id(), ReplicaFolder.logIn(folder, group), group.members(), machine, failed);
-            GroupLeader leader = new GroupLeader(raft, machine, timeline, admission, holds, wallClock);
+            GroupLeader leader = new GroupLeader(raft, machine, timeline, gate, holds, wallClock);
             GroupReplica replica = new GroupReplica(
                     index,
                     machine,

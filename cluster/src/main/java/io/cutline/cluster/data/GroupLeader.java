@@ -36,7 +36,7 @@ final class GroupLeader {
     private final LeaderLog raft;
     private final GroupMachine machine;
     private final Timeline timeline;
-    private final WriteAdmission admission;
+    private final WriteGate gate;
     private final InstantSource wallClock;
 
     private final Scheduler scheduler;
@@ -55,13 +55,13 @@ final class GroupLeader {
             LeaderLog raft,
             GroupMachine machine,
             Timeline timeline,
-            WriteAdmission admission,
+            WriteGate gate,
             Scheduler scheduler,
             InstantSource wallClock) {
         this.raft = raft;
         this.machine = machine;
         this.timeline = timeline;
-        this.admission = admission;
+        this.gate = gate;
         this.scheduler = scheduler;
         this.wallClock = wallClock;
         entries = entriesOf(submittedTerm);
@@ -76,7 +76,7 @@ final class GroupLeader {
     }
 
     boolean isShortOfSpace() {
-        return admission.isShortOfSpace();
+        return gate.isShortOfSpace();
     }
 
     GroupCalls.Leading leading() {
@@ -127,14 +127,14 @@ final class GroupLeader {
         if (bytes <= Documents.UNCHARGED_BYTES) {
             return reveal(term, new Result.Found(lookup)).thenCompose(lastCheck);
         }
-        if (!admission.admitRead(bytes)) {
+        if (!gate.admitRead(bytes)) {
             return CompletableFuture.completedFuture(new Reply.Refused(
                     ErrorCode.OVERLOADED, "the shard's leader has too many large documents under way"));
         }
         // The caller gets a dependent future, so that the memory is given back even if it gives up.
         return reveal(term, new Result.Found(lookup))
                 .thenCompose(lastCheck)
-                .whenComplete((_, _) -> admission.releaseRead(bytes))
+                .whenComplete((_, _) -> gate.releaseRead(bytes))
                 .copy();
     }
 
@@ -191,17 +191,18 @@ final class GroupLeader {
     }
 
     private CompletableFuture<Reply> submit(Operation.Apply apply) {
-        int bytes = apply.bytes();
-        Optional<Reply.Refused> refusal = admission.admit(bytes);
-        if (refusal.isPresent()) {
-            return CompletableFuture.completedFuture(refusal.get());
-        }
-        CompletableFuture<Reply> reply = entries.add(apply, bytes);
+        Batcher<Operation.Apply, Reply> ofItsTerm = entries;
+        CompletableFuture<Reply> reply = gate.admit(apply, machine).thenCompose(verdict -> switch (verdict) {
+            case WriteGate.Verdict.Refused(ErrorCode code, String reason) ->
+                CompletableFuture.completedFuture(new Reply.Refused(code, reason));
+            case WriteGate.Verdict.Admitted(Runnable leave) ->
+                ofItsTerm.add(apply, apply.bytes()).whenComplete((_, _) -> leave.run());
+        });
         UUID id = apply.id();
         submitted.put(id, reply);
         // The caller gets a dependent future, so that giving up on it leaves the request among the submitted.
         return reply.whenComplete((_, failure) -> {
-                    admission.release(bytes);
+
                     // Either the recent outcomes answer for it now, or it may be submitted again.
                     if (failure == null || CutlineException.of(failure) instanceof NotAppended) {
                         submitted.remove(id, reply);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,7 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
@@ -48,6 +51,9 @@ final class GroupMachine implements Machine, AutoCloseable {
     private final Timeline timeline;
     private final Turns turns;
     private final RecentOutcomes recent;
+    /** The requests for which this replica has reserved room, as their leader. */
+    private final Set<UUID> withRoom = ConcurrentHashMap.newKeySet();
+
     private volatile GroupFiles files;
     private volatile Mapping mapping;
     private Position applied;
@@ -111,7 +117,7 @@ final class GroupMachine implements Machine, AutoCloseable {
 
     /**
      * The turn lasts through any flush that the entry must wait for, since its documents are held until then. An entry with a wide
-     * document first waits for room, in the log and without a turn, so that other groups' entries pass it.
+     * document first waits for room, in the log and without a turn, so that other groups' entries pass it. On its leader it has room already.
      */
     @Override
     public List<Outcome> apply(Position position, int entryBytes, IOSupplier<byte[]> entry) throws IOException {
@@ -123,18 +129,15 @@ final class GroupMachine implements Machine, AutoCloseable {
 
     private List<Outcome> applyInTurn(Position position, int entryBytes, IOSupplier<byte[]> entry) throws IOException {
         long bytes = (long) MEMORY_PER_ENTRY_BYTE * entryBytes;
-        Map<Integer, Long> wide = new HashMap<>();
+        List<WriteEntry.Wide> wide = new ArrayList<>();
         try (Turns.Turn _ = turns.take(bytes)) {
             Optional<List<Outcome>> outcomes = applyUnlessWide(position, entry, wide);
             if (outcomes.isPresent()) {
                 return outcomes.get();
             }
         }
-        // One shard asks for all, since an entry that held room while it waited for more could wait for ever.
-        int widest =
-                Collections.max(wide.entrySet(), Map.Entry.comparingByValue()).getKey();
-        long wideBytes = wide.values().stream().mapToLong(Long::longValue).sum();
-        try (Shard.Room _ = files.shard(widest).awaitRoomForWideDocuments(wideBytes);
+        try (Shard.Room _ = files.shard(wide.getFirst().shard())
+                        .awaitRoomForWideDocuments(wide.getFirst().bytes());
                 Turns.Turn _ = turns.take(bytes)) {
             return apply(position, entry.get());
         }
@@ -142,10 +145,29 @@ final class GroupMachine implements Machine, AutoCloseable {
 
     /** A method of its own, so that an entry that must wait is let go, and only its sizes are kept in {@code wide}. */
     private Optional<List<Outcome>> applyUnlessWide(
-            Position position, IOSupplier<byte[]> bytes, Map<Integer, Long> wide) throws IOException {
+            Position position, IOSupplier<byte[]> bytes, List<WriteEntry.Wide> wide) throws IOException {
         WriteEntry entry = Codec.of(WriteEntry.class).decode(bytes.get());
-        wide.putAll(entry.wideBytesByShard());
+        List<WriteEntry.ShardWrites> withoutRoom = new ArrayList<>();
+        for (WriteEntry.Part part : entry.parts()) {
+            if (!withRoom.contains(part.id())) {
+                withoutRoom.addAll(part.shards());
+            }
+        }
+        WriteEntry.wideAmong(withoutRoom).ifPresent(wide::add);
         return wide.isEmpty() ? Optional.of(applyDecoded(position, entry)) : Optional.empty();
+    }
+
+    /** For a request that is not in the log yet. While the room is held, its entry waits for none. Empty if there is none in time. */
+    Optional<Shard.Room> reserveRoom(UUID request, WriteEntry.Wide wide, Duration patience) {
+        return files.shard(wide.shard())
+                .reserveRoomForWideDocuments(wide.bytes(), patience)
+                .map(room -> {
+                    withRoom.add(request);
+                    return () -> {
+                        withRoom.remove(request);
+                        room.close();
+                    };
+                });
     }
 
     /** Gives an outcome for each of the entry's parts. */

@@ -19,6 +19,8 @@ record GroupMemory(Turns entries, Shares outcomes, long supersededRows) {
     static GroupMemory in(MemoryPool pool) {
         long memtableBytes = pool.child(MemoryUse.MEMTABLES).limitBytes();
         return new GroupMemory(
-                new Turns(pool), new Shares(memtableBytes / 4), memtableBytes / BYTES_PER_SUPERSEDED_ROW);
+                new Turns(pool),
+                new Shares(pool.child(MemoryUse.LOGS).part(memtableBytes / 4)),
+                memtableBytes / BYTES_PER_SUPERSEDED_ROW);
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.cluster.data;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,20 +22,30 @@ record WriteEntry(long timeMillis, Optional<Mapping> mapping, List<Part> parts) 
 
     record ShardWrites(int shard, List<Write> writes) {}
 
-    /** The size of the sources that may be wide documents, for each shard that gets any. */
-    Map<Integer, Long> wideBytesByShard() {
+    /**
+     * The sources that may be wide documents.
+     *
+     * @param shard gets the most of them. It asks for room for all, since whoever held room while waiting for more could wait for ever
+     */
+    record Wide(int shard, long bytes) {}
+
+    static Optional<Wide> wideAmong(List<ShardWrites> shards) {
         Map<Integer, Long> bytes = new TreeMap<>();
-        for (Part part : parts) {
-            for (ShardWrites own : part.shards()) {
-                for (Write write : own.writes()) {
-                    long size = sizeOf(write);
-                    if (size > Shard.WIDE_SOURCE_BYTES) {
-                        bytes.merge(own.shard(), size, Long::sum);
-                    }
+        for (ShardWrites own : shards) {
+            for (Write write : own.writes()) {
+                long size = sizeOf(write);
+                if (size > Shard.WIDE_SOURCE_BYTES) {
+                    bytes.merge(own.shard(), size, Long::sum);
                 }
             }
         }
-        return bytes;
+        if (bytes.isEmpty()) {
+            return Optional.empty();
+        }
+        int widest =
+                Collections.max(bytes.entrySet(), Map.Entry.comparingByValue()).getKey();
+        return Optional.of(new Wide(
+                widest, bytes.values().stream().mapToLong(Long::longValue).sum()));
     }
 
     /** Roughly what a write adds to an entry. */

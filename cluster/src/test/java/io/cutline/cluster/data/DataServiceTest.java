@@ -100,7 +100,7 @@ class DataServiceTest {
                         emptyLedger(transport),
                         raft,
                         store,
-                        new WriteAdmission(folder),
+                        new WriteGate(folder),
                         MemoryPool.withLimits(Map.of()),
                         new CpuScheduler(1),
                         InstantSource.system());
@@ -135,7 +135,7 @@ class DataServiceTest {
                         emptyLedger(transport),
                         raft,
                         new ListStore(() -> {}),
-                        new WriteAdmission(folder),
+                        new WriteGate(folder),
                         MemoryPool.withLimits(Map.of()),
                         new CpuScheduler(1),
                         InstantSource.system());
@@ -199,7 +199,7 @@ class DataServiceTest {
                         emptyLedger(transport),
                         raft,
                         store,
-                        new WriteAdmission(folder, writes),
+                        new WriteGate(folder, writes),
                         MemoryPool.withLimits(Map.of()),
                         new CpuScheduler(1),
                         InstantSource.system());
@@ -249,7 +249,7 @@ class DataServiceTest {
                         emptyLedger(transport),
                         raft,
                         new ListStore(commits::arriveAndAwaitAdvance),
-                        new WriteAdmission(folder),
+                        new WriteGate(folder),
                         MemoryPool.withLimits(Map.of()),
                         new CpuScheduler(1),
                         InstantSource.system());
@@ -276,7 +276,7 @@ class DataServiceTest {
                         emptyLedger(transport),
                         null,
                         null,
-                        new WriteAdmission(folder),
+                        new WriteGate(folder),
                         MemoryPool.withLimits(Map.of()),
                         new CpuScheduler(1),
                         InstantSource.system())) {

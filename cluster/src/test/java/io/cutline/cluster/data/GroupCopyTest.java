@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.memory.Turns;
@@ -18,6 +19,7 @@ import io.cutline.raft.NotAppended;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine;
 import io.cutline.shard.Lookup;
+import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
@@ -32,12 +34,16 @@ import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +152,45 @@ class GroupCopyTest {
         }
     }
 
+    @Test
+    void aWideDocumentWaitsOutsideTheLogWhereSmallWritesPassItAndItCanBeRefused() throws Exception {
+        BlockingQueue<Optional<Shard.Room>> rooms = new LinkedBlockingQueue<>();
+        ListShard shard = new ListShard();
+        shard.reserveRoom = () -> await().atMost(Duration.ofSeconds(60)).until(rooms::poll, Objects::nonNull);
+        shard.awaitRoom = () -> {
+            throw new AssertionError("it waited in the log");
+        };
+        ChildPool underWay = MemoryPool.alone(MemoryUse.WRITES, 5 << 20);
+        try (GroupMachine led = new GroupMachine(folder.resolve("led"), GROUP, (_, _) -> shard, timeline, memory)) {
+            GroupLeader leader = new GroupLeader(
+                    new OneReplica(led, false),
+                    led,
+                    timeline,
+                    new WriteGate(folder, underWay),
+                    scheduler,
+                    InstantSource.system());
+            Function<Integer, CompletableFuture<GroupCalls.Reply>> send = size -> leader.answer(new GroupCalls.Request(
+                    GROUP.id(),
+                    1,
+                    -1,
+                    new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, onShard(put("x".repeat(size))))));
+
+            CompletableFuture<GroupCalls.Reply> late = send.apply(2 << 20);
+            assertThat(send.apply(2 << 20).join()).isInstanceOf(GroupCalls.Reply.Refused.class);
+            assertThat(send.apply(10).join()).isInstanceOf(GroupCalls.Reply.Done.class);
+            rooms.add(Optional.empty());
+            assertThat(((GroupCalls.Reply.Refused) late.join()).code()).isEqualTo(ErrorCode.OVERLOADED);
+            assertThat(shard.ids()).hasSize(1);
+
+            AtomicBoolean closed = new AtomicBoolean();
+            rooms.add(Optional.of(() -> closed.set(true)));
+            assertThat(send.apply(2 << 20).join()).isInstanceOf(GroupCalls.Reply.Done.class);
+            assertThat(shard.ids()).hasSize(2);
+            assertThat(closed).isTrue();
+            assertThat(underWay.usedBytes()).isZero();
+        }
+    }
+
     private static FutureTask<Object> applyUntilItWaits(GroupMachine target, List<Write> writes) {
         WriteEntry.Part part = new WriteEntry.Part(UUID.randomUUID(), List.of(new WriteEntry.ShardWrites(0, writes)));
         byte[] entry = Codec.of(WriteEntry.class).encode(new WriteEntry(0, Optional.empty(), List.of(part)));
@@ -195,7 +240,12 @@ class GroupCopyTest {
     @Test
     void aWriteTurnedAwayByAHandOverThatFailsIsTakenWhenItComesAgain() throws IOException {
         GroupLeader leader = new GroupLeader(
-                new RefusingOnce(), machine, timeline, new WriteAdmission(folder), scheduler, InstantSource.system());
+                new OneReplica(machine, true),
+                machine,
+                timeline,
+                new WriteGate(folder),
+                scheduler,
+                InstantSource.system());
         GroupCalls.Request request = new GroupCalls.Request(
                 GROUP.id(),
                 1,
@@ -210,7 +260,12 @@ class GroupCopyTest {
     @Test
     void aSendersMappingAddsFieldsToTheLogsAndMovesOrRetypesNone() throws IOException {
         GroupLeader leader = new GroupLeader(
-                new RefusingOnce(), machine, timeline, new WriteAdmission(folder), scheduler, InstantSource.system());
+                new OneReplica(machine, true),
+                machine,
+                timeline,
+                new WriteGate(folder),
+                scheduler,
+                InstantSource.system());
         Mapping.Field number = NUMBERED.fields().getFirst();
         Mapping.Field a = new Mapping.Field("a", FieldType.LONG);
         Mapping.Field b = new Mapping.Field("b", FieldType.LONG);
@@ -250,8 +305,14 @@ class GroupCopyTest {
         assertThat(machine.files().shard(0).count()).isEqualTo(1);
     }
 
-    private final class RefusingOnce implements LeaderLog {
+    private final class OneReplica implements LeaderLog {
+        private final GroupMachine machine;
         private boolean refused;
+
+        OneReplica(GroupMachine machine, boolean refusesOnce) {
+            this.machine = machine;
+            refused = !refusesOnce;
+        }
 
         @Override
         public RaftReplica.Status status() {
@@ -265,7 +326,8 @@ class GroupCopyTest {
                 return CompletableFuture.failedFuture(new NotAppended(ErrorCode.UNAVAILABLE, "handing over"));
             }
             try {
-                return CompletableFuture.completedFuture(machine.apply(new Machine.Position(term, index++), entry));
+                return CompletableFuture.completedFuture(
+                        machine.apply(new Machine.Position(term, index++), entry.length, () -> entry));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

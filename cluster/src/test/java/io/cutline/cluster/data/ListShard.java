@@ -10,6 +10,8 @@ import io.cutline.shard.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A shard that only lists the ids written to it. Reopened, it holds what it had at its last commit. */
 final class ListShard implements Shard {
@@ -22,6 +24,7 @@ final class ListShard implements Shard {
     Runnable duringCommit = () -> {};
 
     Runnable awaitRoom = () -> {};
+    Supplier<Optional<Room>> reserveRoom = () -> Optional.of(() -> {});
 
     List<String> ids() {
         return ids;
@@ -48,6 +51,11 @@ final class ListShard implements Shard {
     public Room awaitRoomForWideDocuments(long sourceBytes) {
         awaitRoom.run();
         return () -> {};
+    }
+
+    @Override
+    public Optional<Room> reserveRoomForWideDocuments(long sourceBytes, Duration patience) {
+        return reserveRoom.get();
     }
 
     @Override

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.data.RecentOutcomes.Recall;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.memory.Shares;
 import io.cutline.raft.recovery.Machine;
 import io.cutline.shard.WriteResult;
@@ -18,7 +20,7 @@ class RecentOutcomesTest {
     private static final int REASON_BYTES = 1_000;
     private static final int REQUESTS = 500;
 
-    private final Shares budget = new Shares(BUDGET_BYTES);
+    private final Shares budget = new Shares(MemoryPool.alone(MemoryUse.LOGS, BUDGET_BYTES));
 
     @Test
     void allReplicasTogetherKeepNoMoreThanTheBudgetAndSayWhatTheyForgot() {

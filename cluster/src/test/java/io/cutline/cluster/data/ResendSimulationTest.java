@@ -279,7 +279,7 @@ class ResendSimulationTest {
                 machines.put(name, machine);
                 Led led = new Led(node, machine);
                 GroupLeader leader = new GroupLeader(
-                        led, machine, timeline, new WriteAdmission(data), node, InstantSource.fixed(Instant.EPOCH));
+                        led, machine, timeline, new WriteGate(data), node, InstantSource.fixed(Instant.EPOCH));
                 documentsOn(node);
                 node.serve(GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(leader.leading()));
                 node.serve(GroupCalls.REQUEST, (_, request) -> leader.answer(request));

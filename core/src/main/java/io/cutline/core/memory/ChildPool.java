@@ -32,6 +32,9 @@ public final class ChildPool {
     /** Every child of the pool, this one too, in the order of their uses. */
     private final ChildPool[] family;
 
+    /** Null unless this is a {@link #part} of it. */
+    private final ChildPool whole;
+
     private final long capacityBytes;
     private final long guaranteedBytes;
     private final long limitBytes;
@@ -41,8 +44,15 @@ public final class ChildPool {
     private final List<Revoker> revokers = new CopyOnWriteArrayList<>();
     private volatile LastResort lastResort = _ -> false;
 
-    ChildPool(MemoryUse use, ChildPool[] family, long capacityBytes, long guaranteedBytes, long limitBytes) {
+    ChildPool(
+            MemoryUse use,
+            ChildPool[] family,
+            long capacityBytes,
+            long guaranteedBytes,
+            long limitBytes,
+            ChildPool whole) {
         this.use = use;
+        this.whole = whole;
         this.family = family;
         this.capacityBytes = capacityBytes;
         this.guaranteedBytes = guaranteedBytes;
@@ -54,6 +64,17 @@ public final class ChildPool {
         return chargeIfFree(bytes, 0) || (makeRoom(bytes) && chargeIfFree(bytes, 0)) || refuse();
     }
 
+    /** For what cannot be refused. It takes back what it can from earlier uses, and is charged in any case. */
+    public void insist(long bytes) {
+        makeRoom(Math.min(bytes, allowanceBytes() - usedBytes()));
+        record(bytes);
+    }
+
+    /** A part of this child that only its own limit binds. What it holds is recorded here, so other uses have that much less. */
+    public ChildPool part(long limitBytes) {
+        return new ChildPool(use, new ChildPool[0], limitBytes, 0, limitBytes, this);
+    }
+
     public void release(long bytes) {
         record(-bytes);
     }
@@ -62,6 +83,9 @@ public final class ChildPool {
     public void record(long bytes) {
         long now = used.addAndGet(bytes);
         assert now >= 0 : use + " has given back " + -now + " bytes that it did not hold";
+        if (whole != null) {
+            whole.record(bytes);
+        }
     }
 
     /** What this child may hold now, if it takes back all that it can from earlier uses. */
@@ -142,7 +166,8 @@ public final class ChildPool {
             return false;
         }
         // Of two that race for the last bytes, at least one sees the other's charge.
-        if (used.addAndGet(bytes) > mostWithoutRevoking() - spareBytes) {
+        record(bytes);
+        if (usedBytes() > mostWithoutRevoking() - spareBytes) {
             release(bytes);
             return false;
         }

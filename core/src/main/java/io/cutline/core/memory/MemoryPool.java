@@ -32,8 +32,8 @@ public final class MemoryPool {
             Share share = shares.apply(uses[i]);
             long limitBytes = Math.min(share.limitBytes, UNLIMITED);
             long capacityBytes = uses[i].isOnHeap() ? heapBytes : nativeBytes;
-            all[i] =
-                    new ChildPool(uses[i], all, capacityBytes, Math.min(share.guaranteedBytes, limitBytes), limitBytes);
+            all[i] = new ChildPool(
+                    uses[i], all, capacityBytes, Math.min(share.guaranteedBytes, limitBytes), limitBytes, null);
             children.put(uses[i], all[i]);
         }
         assert children().stream().allMatch(child -> child.freeBytes() >= 0) : "the guarantees exceed the capacity";
@@ -48,7 +48,7 @@ public final class MemoryPool {
             case PLANS -> new Share(percent, 4 * percent);
             case COLUMNS -> new Share(8 * percent, heap);
             case MEMTABLES -> new Share(12 * percent, 24 * percent);
-            case WIDE_DOCUMENTS, SEGMENTS -> new Share(0, heap);
+            case WIDE_DOCUMENTS, LOGS, SHORT_REQUESTS, SEGMENTS -> new Share(0, heap);
             case FIELDS -> new Share(0, 25 * percent);
             case QUERIES -> new Share(6 * percent, settings.get(NodeSetting.NODE_QUERY_MEMORY));
             case SQL_REQUESTS -> new Share(percent, 9 * percent / 2);

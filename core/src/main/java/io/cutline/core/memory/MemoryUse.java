@@ -12,8 +12,12 @@ public enum MemoryUse {
     COLUMNS,
     /** They are flushed early, which frees their memory a little later. */
     MEMTABLES,
-    /** What applying or flushing a very wide document takes beyond its lane of {@link Turns}. It is never refused. */
+    /** What applying, flushing and merging take, in {@link Turns}. It is never refused. */
     WIDE_DOCUMENTS,
+    /** The newest entries of the Raft logs, and their results. Each has a fixed budget. */
+    LOGS,
+    /** Short messages of the PostgreSQL protocol. They have a fixed budget, so that they get in when the pool is full. */
+    SHORT_REQUESTS,
     /** What Lucene knows of the fields of wide segments. At its limit, new ones are written without columns. */
     FIELDS,
     /** What open segments keep: filters of ids, and a bounded share of tables for decoding. It is never refused. */

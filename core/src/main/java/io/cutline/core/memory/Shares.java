@@ -1,19 +1,17 @@
 package io.cutline.core.memory;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One budget for something that each of many holders keeps, and can only drop for itself. While there is room, any may take it.
  * Once there is none, those that hold more than an equal share must shrink. Thread-safe.
  */
 public final class Shares {
-    private final long budgetBytes;
-    private final AtomicLong usedBytes = new AtomicLong();
+    private final ChildPool budget;
     private final AtomicInteger holders = new AtomicInteger();
 
-    public Shares(long budgetBytes) {
-        this.budgetBytes = budgetBytes;
+    public Shares(ChildPool budget) {
+        this.budget = budget;
     }
 
     /** Its holder resizes it to 0 in the end. */
@@ -28,10 +26,10 @@ public final class Shares {
 
         /** Notes what the holder has now, and says whether it may keep that. */
         public synchronized boolean resize(long bytes) {
-            long total = usedBytes.addAndGet(bytes - heldBytes);
+            budget.record(bytes - heldBytes);
             int count = holders.addAndGet(Long.signum(bytes) - Long.signum(heldBytes));
             heldBytes = bytes;
-            return total <= budgetBytes || bytes * count <= budgetBytes;
+            return Math.min(budget.usedBytes(), bytes * count) <= budget.limitBytes();
         }
     }
 }

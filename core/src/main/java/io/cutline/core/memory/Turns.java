@@ -6,8 +6,8 @@ import java.util.concurrent.Semaphore;
  * Bounds the memory of one kind of work that cannot be refused, such as applying what a log has committed, by making it wait.
  * Thread-safe. Whoever holds a turn must not wait for another of the same kind, nor for a lock under which one is awaited.
  *
- * <p>Small jobs and large ones have a lane each, so that no small one waits for a queue of large ones. The lanes are part of the
- * heap's slack. A job that is wider than its lane runs alone in it, and the rest is charged to the pool, where caches give way.
+ * <p>Small jobs and large ones have a lane each, so that no small one waits for a queue of large ones. Every turn is charged to
+ * the pool, where caches give way. A job that is wider than its lane, or for which the pool has no room, runs alone in its lane.
  */
 public final class Turns {
     /** A job of up to this size takes no turn. */
@@ -54,14 +54,19 @@ public final class Turns {
 
         /** For a job that finds its size as it goes. A small one queues again. A large one holds too much to wait, and is charged. */
         public void growTo(long bytes) {
-            if (bytes <= Math.max(TRIFLING_BYTES, permits + chargedBytes)) {
+            if (bytes <= Math.max(TRIFLING_BYTES, chargedBytes)) {
                 return;
             }
             if (lane.equals(small)) {
                 close();
-                enter(bytes <= laneBytes / SMALL_JOBS_PER_LANE ? small : large, (int) Math.min(bytes, laneBytes));
+                Semaphore own = bytes <= laneBytes / SMALL_JOBS_PER_LANE ? small : large;
+                enter(own, (int) Math.min(bytes, laneBytes));
+                if (permits < laneBytes && !pool.makeRoom(bytes)) {
+                    close();
+                    enter(own, laneBytes);
+                }
             }
-            charge(bytes - permits - chargedBytes);
+            charge(bytes - chargedBytes);
         }
 
         /** Whether another job waits in its lane. */
@@ -77,8 +82,7 @@ public final class Turns {
 
         private void charge(long bytes) {
             if (bytes > 0) {
-                pool.makeRoom(Math.min(bytes, pool.allowanceBytes() - pool.usedBytes()));
-                pool.record(bytes);
+                pool.insist(bytes);
                 chargedBytes += bytes;
             }
         }

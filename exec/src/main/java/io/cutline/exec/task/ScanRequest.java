@@ -37,6 +37,15 @@ public record ScanRequest(
     /** A page is at most this share of what its query may hold. */
     public static final int PAGES_PER_QUERY = 128;
 
+    /** The size of those of its parts that are large. */
+    long largeBytes() {
+        long bytes = fragment.filter(Packed::isLarge).map(Packed::size).orElse(0);
+        for (KeyList list : keys) {
+            bytes += list.keys().isLarge() ? list.keys().size() : 0;
+        }
+        return bytes;
+    }
+
     /** How large a page to make, on a node whose pages are usually this large. */
     public long pageBytes(long usualBytes) {
         return Math.min(

@@ -106,7 +106,15 @@ public final class Worker implements AutoCloseable {
     private CompletableFuture<ScanReply> start(ScanRequest request, Optional<String> from) {
         CompletableFuture<ScanReply> reply = new CompletableFuture<>();
         long arrivedNanos = System.nanoTime();
-        cpu.start(new Task(request.priority()), () -> answer(request, arrivedNanos, from, reply, reply::isDone));
+        Memory queued = accounts.get();
+        if (from.isPresent() && request.largeBytes() > 0 && !queued.tryKeep(request.largeBytes())) {
+            return CompletableFuture.failedFuture(
+                    ErrorCode.OVERLOADED.error("too many large scans wait at this node; try again shortly"));
+        }
+        cpu.start(new Task(request.priority()), () -> {
+            queued.close();
+            answer(request, arrivedNanos, from, reply, reply::isDone);
+        });
         return reply;
     }
 

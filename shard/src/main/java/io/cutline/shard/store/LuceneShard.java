@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.lucene.index.DirectoryReader;
@@ -54,6 +55,7 @@ final class LuceneShard implements Shard, LiveShard {
     private final ShardNumberings numberings;
     private final ChangeBacklog.Chain chain;
     private final AtomicBoolean flushQueued = new AtomicBoolean();
+    private final AtomicInteger rooms = new AtomicInteger();
     private final Semaphore mergeSlots = new Semaphore(MERGES_AT_ONCE);
     private final Object charging = new Object();
     private MemtableMemory.Held charged = MemtableMemory.Held.NOTHING;
@@ -109,7 +111,7 @@ final class LuceneShard implements Shard, LiveShard {
             Change before = state.lastChange();
             orFail(() -> results.addAll(state.apply(stamp, mapping, writes, turn)));
             chain.grew(before, state.lastChange());
-            switch (workshop.memtables().pressureOn(chargeMemtables(), state.lastWideBytes())) {
+            switch (workshop.memtables().pressureOn(chargeMemtables(), rooms.get() > 0 ? 0 : state.lastWideBytes())) {
                 case NONE -> {}
                 case FLUSH_SOON -> queueFlush();
                 case FLUSH_NOW -> orFail(this::flush);
@@ -124,8 +126,27 @@ final class LuceneShard implements Shard, LiveShard {
 
     @Override
     public Room awaitRoomForWideDocuments(long sourceBytes) {
-        WideShare.Owner owner = new WideShare.Owner(settings.index(), settings.shard());
-        return workshop.memtables().wide().awaitRoom(owner, () -> held().wideBytes(), sourceBytes);
+        return counted(workshop.memtables().wide().awaitRoom(owner(), () -> held().wideBytes(), sourceBytes));
+    }
+
+    @Override
+    public Optional<Room> reserveRoomForWideDocuments(long sourceBytes, Duration patience) {
+        return workshop.memtables()
+                .wide()
+                .reserve(owner(), () -> held().wideBytes(), sourceBytes, patience)
+                .map(this::counted);
+    }
+
+    private WideShare.Owner owner() {
+        return new WideShare.Owner(settings.index(), settings.shard());
+    }
+
+    private Room counted(Room room) {
+        rooms.incrementAndGet();
+        return () -> {
+            rooms.decrementAndGet();
+            room.close();
+        };
     }
 
     @Override

@@ -62,7 +62,7 @@ final class MemtableMemory {
         memtable.fallDueWhen(() -> flushedBytes.get() > dueAtBytes);
     }
 
-    /** @param addedWideBytes of wide documents, by the entry that the shard has just applied */
+    /** @param addedWideBytes of wide documents, by the entry that the shard has just applied, unless that was given room */
     Pressure pressureOn(Held shard, long addedWideBytes) {
         double fill = fill(shard);
         long allWide = wide.heldBytes();

@@ -286,7 +286,7 @@ class FlushMemoryTest {
                         || (List.of(thread.getStackTrace())
                                         .toString()
                                         .matches(".*(CompletableFuture.join|Semaphore.acquire|awaitRoom).*")
-                                && thread.getState() == Thread.State.WAITING));
+                                && thread.getState().name().endsWith("WAITING")));
         return thread.isAlive();
     }
 

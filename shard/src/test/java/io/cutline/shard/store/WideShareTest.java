@@ -77,6 +77,26 @@ class WideShareTest {
         finish();
     }
 
+    @Test
+    void aLeaderGivesUpWhileThereIsNoRoom() {
+        share.resize(0, 2 * SHARE);
+        assertThat(share.reserve(owner(1, 0), () -> 0, SHARE, Duration.ofMillis(1)))
+                .isEmpty();
+    }
+
+    /** Two leaders that each kept the other's entries from being applied would wait for each other. */
+    @Test
+    void aLeadersReservationHoldsUpItsNextButNoLoggedEntry() {
+        try (Shard.Room _ =
+                share.reserve(owner(1, 0), () -> 0, SHARE, Duration.ZERO).orElseThrow()) {
+            assertThat(share.reserve(owner(2, 0), () -> 0, SHARE, Duration.ZERO))
+                    .isEmpty();
+            ask(owner(3, 0), 0, SHARE);
+            assertThat(admitted).containsExactly(owner(3, 0));
+        }
+        assertThat(share.reserve(owner(2, 0), () -> 0, SHARE, Duration.ZERO)).isPresent();
+    }
+
     /** Returns once it waits or is done. A small entry stays in its memtable, and a large one is refused by its shard. */
     private void ask(WideShare.Owner owner, long heldBytes, long sourceBytes) {
         Thread thread = Thread.ofPlatform().daemon().start(() -> {
@@ -94,7 +114,7 @@ class WideShareTest {
         threads.add(thread);
         await().atMost(Duration.ofSeconds(60))
                 .until(() -> !thread.isAlive()
-                        || List.of(thread.getStackTrace()).toString().contains("awaitUninterruptibly"));
+                        || List.of(thread.getStackTrace()).toString().contains("awaitNanos"));
     }
 
     private void finish() throws InterruptedException {

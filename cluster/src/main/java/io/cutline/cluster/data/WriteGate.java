@@ -1,0 +1,131 @@
+package io.cutline.cluster.data;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.settings.NodeSettings;
+import io.cutline.shard.Shard;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Where this node, as a leader, prices writes. It is the last place at which one can be refused, and the last at which it can wait
+ * without holding up its group. It bounds the bytes under way, stops short of a full disk, and lets a wide document into the log only
+ * when the memtables have room for it. Thread-safe.
+ */
+public final class WriteGate {
+    /** Room for the commits and merges by which a node gives space back. */
+    private static final long MAX_RESERVE_BYTES = 256 << 20;
+
+    /** Less than a caller waits, so that its client hears that nothing was applied. */
+    private static final Duration MOST_WAIT_FOR_ROOM = Duration.ofSeconds(15);
+
+    sealed interface Verdict {
+        /** @param leave is to be run once, when the writes have been applied or have failed */
+        record Admitted(Runnable leave) implements Verdict {}
+
+        record Refused(ErrorCode code, String reason) implements Verdict {}
+    }
+
+    private final FileStore disk;
+    private final long reserveBytes;
+    private final ChildPool underWay;
+    private final AtomicLong readBytes = new AtomicLong();
+    private final AtomicLong wideBytes = new AtomicLong();
+
+    /** One that belongs to no node's pool. */
+    WriteGate(Path dataFolder) throws IOException {
+        this(dataFolder, MemoryPool.of(NodeSettings.inForce()).child(MemoryUse.WRITES));
+    }
+
+    public WriteGate(Path dataFolder, ChildPool underWay) throws IOException {
+        this.underWay = underWay;
+        disk = Files.getFileStore(dataFolder);
+        reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 20);
+    }
+
+    /** Never blocks. Only a request with a wide document gets its verdict later. */
+    CompletableFuture<Verdict> admit(GroupCalls.Operation.Apply apply, GroupMachine machine) {
+        int bytes = apply.bytes();
+        if (freeBytes() - bytes < reserveBytes) {
+            return refuse(ErrorCode.DISK_FULL, "the disk of the shard's leader is nearly full");
+        }
+        if (!underWay.tryCharge(bytes)) {
+            return refuse(ErrorCode.OVERLOADED, "the shard's leader has too many writes under way");
+        }
+        Optional<WriteEntry.Wide> wide = WriteEntry.wideAmong(apply.shards());
+        if (wide.isEmpty()) {
+            return CompletableFuture.completedFuture(new Verdict.Admitted(() -> underWay.release(bytes)));
+        }
+        // Those that wait leave room for ordinary writes.
+        long aheadBytes = wideBytes.getAndAdd(bytes);
+        Runnable release = () -> {
+            wideBytes.addAndGet(-bytes);
+            underWay.release(bytes);
+        };
+        if (aheadBytes > 0 && aheadBytes + bytes > underWay.allowanceBytes() / 4 * 3) {
+            release.run();
+            return refuse(ErrorCode.OVERLOADED, "the shard's leader has too many large documents under way");
+        }
+        return CompletableFuture.supplyAsync(
+                () -> verdictOn(machine.reserveRoom(apply.id(), wide.get(), MOST_WAIT_FOR_ROOM), release),
+                Thread.ofPlatform().name("write-gate").daemon()::start);
+    }
+
+    private static Verdict verdictOn(Optional<Shard.Room> room, Runnable release) {
+        if (room.isEmpty()) {
+            release.run();
+            return new Verdict.Refused(
+                    ErrorCode.OVERLOADED,
+                    "large documents arrive faster than they can be saved; nothing was applied, try again shortly");
+        }
+        return new Verdict.Admitted(() -> {
+            room.get().close();
+            release.run();
+        });
+    }
+
+    private static CompletableFuture<Verdict> refuse(ErrorCode code, String reason) {
+        return CompletableFuture.completedFuture(new Verdict.Refused(code, reason));
+    }
+
+    /** For a document that has been read, while it waits to be sent. Reads get a quarter, and a wide one gives way to writes. */
+    boolean admitRead(int bytes) {
+        long ahead = bytes > Documents.NARROW_BYTES ? underWay.usedBytes() : readBytes.get();
+        boolean admitted = ahead <= underWay.allowanceBytes() / 4 && underWay.tryCharge(bytes);
+        if (admitted) {
+            readBytes.addAndGet(bytes);
+        }
+        return admitted;
+    }
+
+    void releaseRead(int bytes) {
+        readBytes.addAndGet(-bytes);
+        underWay.release(bytes);
+    }
+
+    /** True somewhat before writes are refused, which leaves time to hand over. */
+    boolean isShortOfSpace() {
+        return spareBytes() < 0;
+    }
+
+    /** How much more the disk takes before it is short of space. */
+    long spareBytes() {
+        return freeBytes() - 2 * reserveBytes;
+    }
+
+    private long freeBytes() {
+        try {
+            return disk.getUsableSpace();
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+}
