@@ -8,9 +8,6 @@ import java.time.Duration;
 public interface LiveShard {
     ShardStore.Settings settings();
 
-    /** The last write that a reader can be opened at. */
-    Change lastChange();
-
     /** The newest sequence number, or -1. */
     long maxSeqNo();
 

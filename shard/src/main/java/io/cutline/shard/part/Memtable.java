@@ -50,7 +50,7 @@ public final class Memtable extends Part {
         super(cache, shard, history);
     }
 
-    public Document add(BytesRef id, Version version, Cells cells, Mapping writtenUnder) {
+    public void add(BytesRef id, Version version, Cells cells, Mapping writtenUnder) {
         if (writtenUnder.fields().size() > mapping.fields().size()) {
             mapping = writtenUnder;
         }
@@ -59,7 +59,6 @@ public final class Memtable extends Part {
         if (document.sizeInBytes() > WIDE_BYTES) {
             wideBytes = wideBytes() + grownBytes;
         }
-        return document;
     }
 
     public void addTombstone(BytesRef id, Version version, long deletedAtMillis) {

@@ -10,8 +10,6 @@ import io.cutline.shard.WriteResult;
 import io.cutline.shard.document.Cells;
 import io.cutline.shard.document.DocumentParser;
 import io.cutline.shard.document.Patch;
-import io.cutline.shard.part.Change;
-import io.cutline.shard.part.Document;
 import io.cutline.shard.part.Newest;
 import java.io.IOException;
 import java.util.Optional;
@@ -41,29 +39,16 @@ final class EntryApplier {
     private final Turns.Turn turn;
     private final Turns reads;
     private Progress progress;
-    private Change lastChange;
     private long rewrittenBytes;
 
     /** @param turn grows with what the updates rewrite, which the entry's own size does not tell */
-    EntryApplier(
-            View view,
-            DocumentParser parser,
-            Progress before,
-            Change lastChange,
-            Shard.Stamp stamp,
-            Turns.Turn turn,
-            Turns reads) {
+    EntryApplier(View view, DocumentParser parser, Progress before, Shard.Stamp stamp, Turns.Turn turn, Turns reads) {
         this.view = view;
         this.parser = parser;
         this.term = stamp.term();
         this.turn = turn;
         this.reads = reads;
         this.progress = before.entering(stamp, parser.mapping().keepDeletesMillis());
-        this.lastChange = lastChange;
-    }
-
-    Change lastChange() {
-        return lastChange;
     }
 
     long rewrittenBytes() {
@@ -173,7 +158,6 @@ final class EntryApplier {
         view.openMemtable()
                 .addTombstone(
                         new BytesRef(delete.id()), version, progress.clock().millis());
-        link(old, null);
         return found
                 ? new WriteResult.Applied(WriteResult.Effect.DELETED, version)
                 : new WriteResult.NothingToDelete(Optional.of(version));
@@ -187,8 +171,7 @@ final class EntryApplier {
     private WriteResult put(String id, Newest old, Cells cells, long number) {
         boolean replaces = old instanceof Newest.Row;
         Version version = supersede(old, replaces ? 0 : 1, number);
-        Document document = view.openMemtable().add(new BytesRef(id), version, cells, parser.mapping());
-        link(old, document);
+        view.openMemtable().add(new BytesRef(id), version, cells, parser.mapping());
         return new WriteResult.Applied(replaces ? WriteResult.Effect.UPDATED : WriteResult.Effect.CREATED, version);
     }
 
@@ -217,11 +200,6 @@ final class EntryApplier {
                     id, "current version [" + current + "] is " + relation + " the one provided [" + given + "]");
         }
         return given;
-    }
-
-    private void link(Newest old, Document added) {
-        long superseded = old instanceof Newest.Row ? old.version().seqNo() : Change.NO_ROW;
-        lastChange = lastChange.then(superseded, added, parser.mapping());
     }
 
     private static void check(String id, Newest old, Optional<Write.Expected> condition) {

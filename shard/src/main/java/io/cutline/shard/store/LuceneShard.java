@@ -11,8 +11,6 @@ import io.cutline.shard.WriteResult;
 import io.cutline.shard.column.WarmSet;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.ShardNumberings;
-import io.cutline.shard.part.Change;
-import io.cutline.shard.part.ChangeBacklog;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.part.Segment;
@@ -53,7 +51,6 @@ final class LuceneShard implements Shard, LiveShard {
     private final Upkeep upkeep;
     private final EpochFiles epochFiles;
     private final ShardNumberings numberings;
-    private final ChangeBacklog.Chain chain;
     private final AtomicBoolean flushQueued = new AtomicBoolean();
     private final AtomicInteger rooms = new AtomicInteger();
     private final Semaphore mergeSlots = new Semaphore(MERGES_AT_ONCE);
@@ -93,7 +90,6 @@ final class LuceneShard implements Shard, LiveShard {
         retention = new Retention(commit.floorSeqNo(), now);
         numberings = workshop.numberings().open(this, () -> state.progress().epochs(), commit.numberings(), epochFiles);
         upkeep = new Upkeep(state, writer, retention, workshop.memtables(), numberings, segments);
-        chain = workshop.backlog().new Chain();
         // Shards that open together should not flush together ever after, nor at all while others are still opening.
         flushDueNanos = now + staggered(workshop.limits().memtableAge());
         mergeDueNanos = now + staggered(LOOK_FOR_MERGES_EVERY);
@@ -108,9 +104,7 @@ final class LuceneShard implements Shard, LiveShard {
         List<WriteResult> results = new ArrayList<>(writes.size());
         long bytesBefore = state.held().bytes();
         try (Turns.Turn turn = workshop.rewrites().take(0)) {
-            Change before = state.lastChange();
             orFail(() -> results.addAll(state.apply(stamp, mapping, writes, turn)));
-            chain.grew(before, state.lastChange());
             switch (workshop.memtables().pressureOn(chargeMemtables(), rooms.get() > 0 ? 0 : state.lastWideBytes())) {
                 case NONE -> {}
                 case FLUSH_SOON -> queueFlush();
@@ -245,11 +239,6 @@ final class LuceneShard implements Shard, LiveShard {
         } catch (IOException e) {
             LOG.warn("Shard {} of index {} did not close cleanly", settings.shard(), settings.index(), e);
         }
-    }
-
-    @Override
-    public Change lastChange() {
-        return state.lastChange();
     }
 
     @Override

@@ -18,7 +18,6 @@ import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.LocalNumberings;
-import io.cutline.shard.part.ChangeBacklog;
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
@@ -89,7 +88,6 @@ public final class LuceneShardStore implements ShardStore {
                 new FieldMemory(limits.pool().child(MemoryUse.FIELDS)),
                 new CodeTables(limits.pool().child(MemoryUse.SEGMENTS)),
                 new WritePace(background),
-                new ChangeBacklog(limits.pool().child(MemoryUse.MEMTABLES).limitBytes()),
                 new Turns(limits.pool()),
                 new Turns(limits.pool()),
                 new Turns(limits.pool()),

@@ -9,7 +9,6 @@ import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.document.DocumentParser;
-import io.cutline.shard.part.Change;
 import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Newest;
@@ -41,7 +40,6 @@ final class ShardState {
 
     private volatile View view;
     private volatile Progress progress;
-    private volatile Change lastChange;
     private volatile long lastWideBytes;
     private final AtomicLong rewrittenBytes = new AtomicLong();
     private volatile boolean closed;
@@ -63,11 +61,6 @@ final class ShardState {
         history.noteKinds(lucene);
         this.view = new View(lucene, segments, List.of(new Memtable(cache, shard, history)));
         this.progress = progress;
-        this.lastChange = Change.through(progress.maxSeqNo());
-    }
-
-    Change lastChange() {
-        return lastChange;
     }
 
     Progress progress() {
@@ -102,7 +95,7 @@ final class ShardState {
             history.change(parser.mapping(), progress.maxSeqNo() + 1);
         }
         lastMapping = mapping;
-        EntryApplier applier = new EntryApplier(view, parser, progress, lastChange, stamp, turn, reads);
+        EntryApplier applier = new EntryApplier(view, parser, progress, stamp, turn, reads);
         long wideBefore = view.openMemtable().wideBytes();
         List<WriteResult> results = new ArrayList<>(writes.size());
         try {
@@ -117,7 +110,6 @@ final class ShardState {
         }
         progress = applier.progress();
         rewrittenBytes.addAndGet(applier.rewrittenBytes());
-        lastChange = applier.lastChange();
         lastWideBytes = view.openMemtable().wideBytes() - wideBefore;
         return results;
     }

@@ -4,7 +4,6 @@ import io.cutline.core.memory.Turns;
 import io.cutline.shard.codec.CodeTables;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.numbering.LocalNumberings;
-import io.cutline.shard.part.ChangeBacklog;
 import java.util.function.LongSupplier;
 
 /**
@@ -23,7 +22,6 @@ record SharedResources(
         FieldMemory fields,
         CodeTables codeTables,
         WritePace pace,
-        ChangeBacklog backlog,
         Turns rewrites,
         Turns reads,
         Turns flushes,

@@ -10,8 +10,6 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
-import io.cutline.shard.part.Change;
-import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.MappingHistory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -59,13 +57,10 @@ class RetypedFieldTest {
         try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
             one.put(-1, 1);
             one.settle(1);
-            Change before = ((LiveShard) one.shard).lastChange();
             one.put(-200, -199);
 
             assertThat(values(one, shortKey)).containsExactly(null, "k0", null);
             assertThat(values(one, unsigned)).containsExactly(null, 0L, null);
-            assertThat(before.next().value(shortKey.column(), 0)).isNull();
-            assertThat(before.next().value(unsigned.column(), 0)).isNull();
         }
     }
 
