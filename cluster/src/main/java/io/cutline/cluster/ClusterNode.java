@@ -103,6 +103,7 @@ public final class ClusterNode implements AutoCloseable {
         OlderMetadata.requireReadable(folder);
         transport = own(new NettyTransport(config.name(), config.bind(), config.tls()));
         shardStore = own(new LuceneShardStore(ProjectionMode.inForce(), memory, cpu, System::nanoTime));
+        shardStore.saveJoinIndicesIn(folder.joinIndices());
         Scheduler pings = own(new ThreadScheduler("pings"));
         health = new PeerHealth(transport, pings);
         transport.tellOfClosures(health::checkIfDead);

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
  * forgotten/UUID-N/  a replica that the metadata may have forgotten, until an operator deletes it
  * left/UUID          an empty file for a group that was moved from here, or replaced
+ * joins/UUID/        the join indices of an index, which are built again if they are lost
  * spill/             the temporary files of queries
  * queries            recent queries, to warm up on at the next start
  * trash/             what is being deleted
@@ -119,7 +120,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** A node deletes and replaces what it finds under these names, and here no node has put it there. */
     private void requireNothingInTheWay() throws IOException {
-        for (String name : List.of("spill", "state", "queries", "trash")) {
+        for (String name : List.of("spill", "state", "queries", "joins", "trash")) {
             Path path = root.resolve(name);
             if (Files.isDirectory(path) ? !children(path).isEmpty() : Files.exists(path)) {
                 throw refusal("is no node's, and has a " + name
@@ -194,6 +195,10 @@ public final class DataFolder implements AutoCloseable {
 
     public Path stopToken() {
         return root.resolve("node.stop");
+    }
+
+    public Path joinIndices() {
+        return root.resolve("joins");
     }
 
     public Path storedState() {

@@ -1,6 +1,8 @@
 package io.cutline.shard.column;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Distinct codes of a column that is not text, numbered in order of arrival. It only grows.
@@ -13,9 +15,34 @@ public final class CodeDictionary {
     private static final int MOST_CODES = 1 << 29;
     private static final int AT_ONCE = 256;
 
-    private volatile long[] codes = new long[16];
-    private volatile int[] table = new int[32];
+    /** Stands for it, without holding it. */
+    public final Object identity = new Object();
+
+    private volatile long[] codes;
+    private volatile int[] table;
     private volatile int size;
+
+    /** @param pieces its first codes, which are distinct */
+    public CodeDictionary(List<long[]> pieces) {
+        codes = Longs.concat(pieces.toArray(long[][]::new));
+        size = codes.length;
+        grow();
+    }
+
+    private void grow() {
+        int count = size;
+        long[] more = Arrays.copyOf(codes, 2 * Integer.highestOneBit(count | 8));
+        int[] larger = new int[2 * more.length];
+        for (int number = 0; number < count; number++) {
+            Hashing.insert(larger, more[number], number);
+        }
+        codes = more;
+        table = larger;
+    }
+
+    public long[] codes(int from, int to) {
+        return Arrays.copyOfRange(codes, from, to);
+    }
 
     public int size() {
         return size;
@@ -74,13 +101,7 @@ public final class CodeDictionary {
             return present;
         }
         if (number == codes.length) {
-            long[] more = Arrays.copyOf(codes, 2 * number);
-            int[] larger = new int[4 * number];
-            for (int earlier = 0; earlier < number; earlier++) {
-                Hashing.insert(larger, more[earlier], earlier);
-            }
-            codes = more;
-            table = larger;
+            grow();
         }
         codes[number] = code;
         Hashing.insert(table, code, number);

@@ -149,6 +149,21 @@ public final class ColumnCache implements Dictionaries {
         cached.forEach(CachedColumn::evict);
     }
 
+    /** Gives a field a dictionary of so many values that was saved, in place of its own. */
+    public Dictionary restoreDictionary(SharedField field, int size, Consumer<Dictionary.Filler> source) {
+        Dictionary restored = new Dictionary(dictionaryRoomBytes);
+        try {
+            restored.restore(size, source);
+        } catch (RuntimeException | Error e) {
+            restored.retire();
+            throw e;
+        }
+        field.learntAt(tick(), size);
+        field.replaceDictionary(restored);
+        columns.stream().filter(column -> column.field().equals(field)).toList().forEach(CachedColumn::evict);
+        return restored;
+    }
+
     private Stream<Dictionary> dictionaries() {
         return fields.values().stream().map(SharedField::dictionary).filter(Objects::nonNull);
     }

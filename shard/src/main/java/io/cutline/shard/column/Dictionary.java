@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.BytesRefIterator;
@@ -53,6 +55,9 @@ public final class Dictionary implements TextDictionary {
 
     /** How many rows had a code in it when they were last counted. */
     private volatile long rows;
+
+    /** Stands for it, without holding it. */
+    public final Object identity = new Object();
 
     private final AtomicLong roomBytes;
     private final Utf8Values values = new Utf8Values();
@@ -358,6 +363,65 @@ public final class Dictionary implements TextDictionary {
             insert(larger, (int) values.seededHash(code), code);
         }
         table = larger;
+    }
+
+    /** The values of the codes from this one on, as UTF-8 side by side. It writes their lengths. */
+    public byte[] copy(int from, int[] lengths) {
+        return values.copy(IntStream.range(from, from + lengths.length).toArray(), lengths);
+    }
+
+    /** Takes what {@link #copy} gave of another dictionary. Several threads may, for pieces that start at large powers of two. */
+    public interface Filler {
+        void fill(int from, byte[] utf8, int[] lengths);
+    }
+
+    /** Has an empty dictionary, which nobody else has yet, filled with so many values. */
+    void restore(int count, Consumer<Filler> source) {
+        noteFilled((long) BYTES_PER_ENTRY * count, 0);
+        int capacity = Math.max(hashes.length, 2 * Integer.highestOneBit(count));
+        strings = new String[Math.min(capacity, MOST_STRINGS)];
+        hashes = new int[capacity];
+        table = new int[2 * capacity];
+        values.reserve(capacity);
+        source.accept(this::fill);
+        size = count;
+    }
+
+    private void fill(int from, byte[] utf8, int[] lengths) {
+        values.fill(from, utf8, lengths);
+        long more = utf8.length;
+        int[] seeded = new int[lengths.length];
+        BytesRef value = new BytesRef(utf8, 0, 0);
+        for (int i = 0; i < lengths.length; i++) {
+            value.offset += value.length;
+            value.length = lengths[i];
+            hashes[from + i] = hashOf(value);
+            seeded[i] = seededHash(value);
+            if (from + i < MOST_STRINGS) {
+                strings[from + i] = value.utf8ToString();
+                more += BYTES_PER_STRING + value.length;
+            }
+        }
+        int[] slots = table;
+        int[] fetched = new int[AT_ONCE];
+        for (int first = 0; first < seeded.length; first += AT_ONCE) {
+            int end = Math.min(seeded.length, first + AT_ONCE);
+            for (int i = first; i < end; i++) {
+                fetched[i - first] = slots[Hashing.slot(seeded[i], slots.length)];
+            }
+            for (int i = first; i < end; i++) {
+                Hashing.insertShared(slots, seeded[i], fingerprint(seeded[i], slots.length - 1) | (from + i));
+            }
+        }
+        noteFilled(more, Arrays.stream(lengths).max().orElse(0));
+    }
+
+    private synchronized void noteFilled(long more, int longestValue) {
+        charge(more);
+        longest = Math.max(longest, longestValue);
+        if (roomBytes.get() < 0) {
+            throw new IllegalStateException("there is no room for the dictionary");
+        }
     }
 
     /** Stops growing, and gives its room back. Scans that hold it can still read it. */

@@ -45,6 +45,26 @@ final class Utf8Values {
         ends[code] = end;
     }
 
+    /** Makes room for so many values, which are then {@linkplain #fill filled} in. It is a power of two. */
+    void reserve(int count) {
+        ends = new int[count];
+        pages = new byte[Math.max(1, count >>> PAGE_BITS)][];
+    }
+
+    /** Sets the values from the first of a page on. Other threads may do so for other pages. */
+    void fill(int from, byte[] utf8, int[] lengths) {
+        assert (from & LAST_IN_PAGE) == 0;
+        int[] known = ends;
+        for (int i = 0, pageStart = 0, end = 0; i < lengths.length; i++) {
+            end += lengths[i];
+            known[from + i] = end - pageStart;
+            if ((i & LAST_IN_PAGE) == LAST_IN_PAGE || i == lengths.length - 1) {
+                PAGE.setRelease(pages, (from + i) >>> PAGE_BITS, Arrays.copyOfRange(utf8, pageStart, end));
+                pageStart = end;
+            }
+        }
+    }
+
     String string(int code) {
         int[] known = ends;
         int start = start(known, code);

@@ -1,7 +1,13 @@
 package io.cutline.shard.projection;
 
 import io.cutline.core.cpu.CpuScheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IOFunction;
 
 /**
  * The threads that build a projection.
@@ -11,6 +17,19 @@ import java.util.function.IntConsumer;
 record Crew(int threads, Runnable checkpoint) {
     Crew atMost(int most) {
         return new Crew(Math.min(threads, most), checkpoint);
+    }
+
+    /** As {@link #forEach}, and gives the results in order. */
+    <T> List<T> map(int count, IOFunction<Integer, T> work) {
+        AtomicReferenceArray<T> results = new AtomicReferenceArray<>(count);
+        forEach(count, number -> {
+            try {
+                results.set(number, work.apply(number));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        return IntStream.range(0, count).mapToObj(results::get).toList();
     }
 
     /** Runs the work for each number below {@code count}. It returns once none of it is running, and then throws the first failure. */

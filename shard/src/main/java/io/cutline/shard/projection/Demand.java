@@ -166,6 +166,17 @@ final class Demand {
         })));
     }
 
+    /** Has it take what was saved, and build the rest at once. */
+    void start(Crew crew, Runnable takeSaved) {
+        alone(() -> {
+            keeper.attempt(takeSaved);
+            work(
+                    keeper.lacksRows(workshop.shardsOf(index)),
+                    Projection::laggingSeqNo,
+                    Math.min(MOST_THREADS, crew.threads()));
+        });
+    }
+
     /** Runs work that no other may rewrite slabs beside. */
     void alone(Runnable work) {
         working.lock();
@@ -266,7 +277,7 @@ final class Demand {
         });
     }
 
-    static int threadsFor(long rows) {
+    private static int threadsFor(long rows) {
         return Math.clamp(
                 rows / ROWS_PER_THREAD, 1, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS));
     }

@@ -284,6 +284,8 @@ public final class Learner {
     synchronized void remember(LearntNumbers numbers) {
         Lesson lesson = new Lesson(numbers);
         lesson.askedAtTick = usedAtTick;
+        byShard.get(numbers.name().shard())
+                .removeIf(other -> other.numbers.name().equals(numbers.name()));
         byShard.get(numbers.name().shard()).add(lesson);
     }
 
@@ -350,6 +352,13 @@ public final class Learner {
                 linkIsFilled = true;
             }
         }
+    }
+
+    /** It changes as it learns. */
+    long progress() {
+        return current().stream()
+                .mapToLong(numbers -> numbers.name().digest() + numbers.count())
+                .sum();
     }
 
     long numbersInUse() {

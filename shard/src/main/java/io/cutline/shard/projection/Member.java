@@ -98,7 +98,7 @@ final class Member {
                 try (reader) {
                     // The floor is read after the reader was opened, so it covers every merge that the reader sees.
                     if (followed >= shard.floorSeqNo()) {
-                        addNew(reader, source, slabs, afterMany);
+                        addNew(reader, followed, source, slabs, afterMany);
                         endOld(reader, followed, source, slabs);
                         followed = now;
                     }
@@ -111,13 +111,27 @@ final class Member {
         }
     }
 
-    private void addNew(PartsReader reader, PartRows source, Slabs slabs, Runnable afterMany) throws IOException {
+    /** Adds the rows that slabs which were saved at this number lack, and gives all that the shard has. Null if it had to leave. */
+    synchronized LiveRows resume(long savedAt, PartRows source, Slabs slabs, Runnable afterMany) throws IOException {
+        if (!(shard.openReader(followed) instanceof Shard.Opened.Ready(PartsReader reader))) {
+            leave();
+            return null;
+        }
+        try (reader) {
+            addNew(reader, savedAt, source, slabs, afterMany);
+            return new LiveRows(reader);
+        }
+    }
+
+    /** Those after a number, unless they had ended by the one that it has followed to. */
+    private void addNew(PartsReader reader, long after, PartRows source, Slabs slabs, Runnable afterMany)
+            throws IOException {
         LooseRows rows = new LooseRows(columns);
         for (Part part : reader.parts()) {
-            int from = part.rowsThrough(followed);
+            int from = part.rowsThrough(after);
             int to = from == part.rows() ? from : part.rowsThrough(reader.seqNo());
             if (from < to) {
-                source.copy(this, part, from, to, _ -> true, rows, () -> {
+                source.copy(this, part, from, to, row -> part.endVersions().isVisible(row, followed), rows, () -> {
                     if (rows.size() >= ROWS_AT_ONCE) {
                         slabs.add(rows);
                         rows.clear();

@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,7 +197,7 @@ final class Projection implements AutoCloseable {
         return longer;
     }
 
-    private static Sight sightOf(Collection<Member> some, ToLongFunction<Member> seqNo, int round) {
+    static Sight sightOf(Collection<Member> some, ToLongFunction<Member> seqNo, int round) {
         long[] seqNos = {};
         for (Member member : some) {
             seqNos = covering(seqNos, member.number);
@@ -369,6 +370,29 @@ final class Projection implements AutoCloseable {
             }
         }
         loader.add(rows, checkpoint);
+    }
+
+    /**
+     * Brings saved slabs up to date. That needs none of the shards' history: the rows that a shard no longer has are ended, and those
+     * with later numbers are added.
+     */
+    void resume(Map<LiveShard, SavedIndex.Shard> saved, List<Stored> columns, Crew crew) {
+        List<Member> returning = new ArrayList<>();
+        saved.forEach((shard, was) ->
+                returning.add(leased(was.member(), shard, columns, Math.max(was.seqNo(), laggingSeqNo(shard)))));
+        members = returning.stream().collect(Collectors.toMap(member -> member.shard, member -> member));
+        LiveRows[] live = new LiveRows[sightOf(returning, Member::followed, 0).seqNos().length];
+        crew.map(returning.size(), i -> {
+            crew.checkpoint().run();
+            Member member = returning.get(i);
+            return live[member.number] =
+                    member.resume(saved.get(member.shard).seqNo(), source, slabs, this::requireRoom);
+        });
+        Sight now = sightOf(members(), Member::followed, 0);
+        crew.forEach(
+                slabs.count(),
+                slab -> slabs.endAllBut(slab, name -> live[RowName.member(name)].has(RowName.seqNo(name)), now));
+        follow();
     }
 
     /** Lets scans read members whose rows all the slabs have. */

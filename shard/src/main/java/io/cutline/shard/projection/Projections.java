@@ -18,6 +18,8 @@ import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.slab.KeyIds;
 import io.cutline.shard.slab.LearntNumbers;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -64,6 +66,7 @@ public final class Projections implements AutoCloseable {
     private final Semaphore joinBuilder = new Semaphore(1);
     private final LongAdder scansServed = new LongAdder();
     private volatile NumberSource source;
+    private volatile Optional<SavedJoins> saved = Optional.empty();
     private volatile boolean closed;
     private long learntBytes;
 
@@ -108,6 +111,9 @@ public final class Projections implements AutoCloseable {
 
     /** A join index serves lists of its keys too. A projection that they had before serves on until it is built. */
     private Optional<Demand> demand(List<ShardReader> readers, Need need) {
+        if (isRestoring(readers)) {
+            return Optional.empty();
+        }
         Demand own = plain.get(need.key());
         Optional<Demand> index = joinIndexBy(need.key());
         if (index.isPresent() && (own == null || own.keeper.projection().isEmpty())) {
@@ -144,6 +150,35 @@ public final class Projections implements AutoCloseable {
         return mode().isForced() || (mode() == ProjectionMode.AUTO && need.repaysBuilding());
     }
 
+    /**
+     * Keeps join indices in this folder from now on. Call it before any shard opens.
+     *
+     * @param saver runs work that may give way to queries
+     */
+    public void saveIn(Path folder, Executor saver) throws IOException {
+        saved = Optional.of(new SavedJoins(workshop, this, folder, saver));
+    }
+
+    /** @param warmUp is run once it would not be wasted */
+    public void opened(ShardFolder shard, Runnable warmUp) {
+        saved.ifPresentOrElse(files -> files.opened(shard, warmUp), warmUp);
+    }
+
+    /** As {@link JoinIndices#areSavedOnesReady}. */
+    public boolean areSavedOnesReady() {
+        return saved.map(SavedJoins::areReady).orElse(true);
+    }
+
+    private boolean isRestoring(List<ShardReader> readers) {
+        return saved.isPresent() && saved.get().isRestoring(indexOf(readers));
+    }
+
+    List<Demand> joinIndicesOf(UUID index) {
+        return joined.values().stream()
+                .filter(demand -> demand.index.equals(index))
+                .toList();
+    }
+
     public void learnFrom(NumberSource numbers) {
         source = numbers;
     }
@@ -158,7 +193,11 @@ public final class Projections implements AutoCloseable {
      */
     public Optional<List<Learnt>> prepare(
             List<ShardReader> readers, Need need, List<IndexJoin> joins, List<SharedField> keys) {
-        if (mode() == ProjectionMode.OFF || source == null || closed || learners.size() >= MOST_KEYS) {
+        if (mode() == ProjectionMode.OFF
+                || source == null
+                || closed
+                || learners.size() >= MOST_KEYS
+                || isRestoring(readers)) {
             return Optional.empty();
         }
         List<Learner> all = IntStream.range(0, joins.size())
@@ -268,6 +307,7 @@ public final class Projections implements AutoCloseable {
         joined.values().removeIf(demand -> !demand.maintain());
         plain.values().removeIf(demand -> !demand.maintain());
         chargeLearners();
+        saved.ifPresent(SavedJoins::maintain);
     }
 
     private synchronized void chargeLearners() {
@@ -282,6 +322,9 @@ public final class Projections implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        demands().forEach(Demand::forget);
+        saved.ifPresent(SavedJoins::close);
+        // Restoring may have made more.
         demands().forEach(Demand::forget);
         chargeLearners();
     }

@@ -68,6 +68,10 @@ final class WantedColumns {
         return read.keySet();
     }
 
+    Set<SharedField> filtered() {
+        return filtered.keySet();
+    }
+
     Set<Learner> links() {
         return linked.keySet();
     }

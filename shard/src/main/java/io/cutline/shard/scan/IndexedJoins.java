@@ -57,6 +57,11 @@ public final class IndexedJoins implements JoinIndices {
     }
 
     @Override
+    public boolean areSavedOnesReady() {
+        return projections.areSavedOnesReady();
+    }
+
+    @Override
     public void learnFrom(NumberSource source) {
         projections.learnFrom(source);
     }

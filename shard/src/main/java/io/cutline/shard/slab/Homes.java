@@ -78,6 +78,21 @@ public final class Homes {
         return slots.get(shard).numbers;
     }
 
+    /** By shard, the numbering that its slab follows, or null. */
+    public List<LearntNumbers> layout() {
+        return IntStream.range(0, shards).mapToObj(this::numbering).toList();
+    }
+
+    /** Gives a slab the slots that it was saved with. Those that have rows are homes. No slab's numbers may have been placed yet. */
+    synchronized void restore(int slab, Slots saved, IntPredicate hasRows) {
+        slots.set(slab, saved);
+        for (int slot = saved.base() + (saved.numbers == null ? 0 : saved.numbers.count()) - 1; slot >= 0; slot--) {
+            if (hasRows.test(slot)) {
+                set(saved.id(slot), home(slab, slot));
+            }
+        }
+    }
+
     /** Those of some numberings that their shards' slabs are not in the order of. */
     public List<LearntNumbers> notFollowed(List<LearntNumbers> all) {
         return all.stream()

@@ -14,6 +14,7 @@ import io.cutline.shard.numbering.Spelling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
@@ -37,9 +38,21 @@ public final class KeyIds {
     private final CodeDictionary numbers;
 
     public KeyIds(SharedField field) {
-        type = field.column().type();
-        dictionary = field.dictionary();
-        numbers = dictionary == null ? new CodeDictionary() : null;
+        this(
+                field.column().type(),
+                field.dictionary(),
+                field.dictionary() == null ? new CodeDictionary(List.of()) : null);
+    }
+
+    public KeyIds(Type type, Dictionary dictionary, CodeDictionary numbers) {
+        this.type = type;
+        this.dictionary = dictionary;
+        this.numbers = numbers;
+    }
+
+    /** Null if the keys are text. */
+    public CodeDictionary numbers() {
+        return numbers;
     }
 
     /** Null unless the keys are text. */

@@ -4,10 +4,14 @@ import io.cutline.shard.numbering.KnownNumbers;
 import io.cutline.shard.numbering.NumberingName;
 import io.cutline.shard.numbering.Renumbering;
 import io.cutline.shard.numbering.Spelling;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /** Which key each number of one numbering spells, as far as this node has learnt. It only grows. One thread adds while others read. */
 public final class LearntNumbers {
+    /** Stands for it, without holding it. */
+    public final Object identity = new Object();
+
     private final KnownNumbers known;
     private volatile int[] ids;
     private volatile int count;
@@ -16,7 +20,7 @@ public final class LearntNumbers {
         this(new KnownNumbers(name), new int[0]);
     }
 
-    LearntNumbers(KnownNumbers known, int[] ids) {
+    public LearntNumbers(KnownNumbers known, int[] ids) {
         this.known = known;
         this.ids = ids;
         count = ids.length;
@@ -46,13 +50,23 @@ public final class LearntNumbers {
         return ids[number];
     }
 
-    public void add(Spelling spelling, KeyIds keys) {
+    /** The ids of the numbers from one up to another, as ints. */
+    public MemorySegment ids(int from, int to) {
+        return MemorySegment.ofArray(ids).asSlice(4L * from, 4L * (to - from));
+    }
+
+    /** For saving it. They cover every number that has had an id before the call. */
+    public synchronized long[] digests() {
+        return known.digests();
+    }
+
+    public synchronized void add(Spelling spelling, KeyIds keys) {
         append(spelling.name(), spelling.from(), keys.intern(spelling));
         known.add(spelling);
     }
 
     /** @param previous has been checked against the renumbering's extent of it */
-    public void add(Renumbering renumbering, LearntNumbers previous) {
+    public synchronized void add(Renumbering renumbering, LearntNumbers previous) {
         append(
                 renumbering.name(),
                 renumbering.from(),

@@ -4,7 +4,6 @@ import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.Codes;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -17,26 +16,24 @@ final class Run {
     /** Each row's home by a {@link Link}, plus one. 0 says nothing, since a key may get its home later. */
     record LinkedHomes(BitFields homes, NativeMemory memory) {}
 
-    private final UUID name;
+    /** Stands for it, without holding it. */
+    final Object identity = new Object();
+
     private final Table table;
-    private final MemorySegment directory;
-    private final MemorySegment firsts;
+    final MemorySegment directory;
+    final MemorySegment firsts;
     private final int blocks;
     private final NativeMemory memory;
     private final Map<Stored, Planes> planes = new ConcurrentHashMap<>();
     private final Map<Link, LinkedHomes> links = new ConcurrentHashMap<>();
 
-    Run(UUID name, Table table, MemorySegment directory, MemorySegment firsts, NativeMemory memory) {
-        this.name = name;
+    Run(Table table, MemorySegment directory, MemorySegment firsts, NativeMemory memory) {
+
         this.table = table;
         this.directory = directory;
         this.firsts = firsts;
         this.memory = memory;
         blocks = (int) (directory.byteSize() / (2 * Long.BYTES));
-    }
-
-    UUID name() {
-        return name;
     }
 
     Table table() {

@@ -4,7 +4,6 @@ import io.cutline.core.memory.ChildPool;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import org.apache.lucene.util.IntroSorter;
 
 /** Sorts picked rows by slot and then by name, into a {@link Run}. */
@@ -40,7 +39,7 @@ final class RunWriter extends IntroSorter {
                 sortByName(start, starts[slot]);
             }
             Table table = new TableWriter(sources, order, names, memory, checkpoint).write(columns);
-            return new Run(UUID.randomUUID(), table, directory, firsts, memory);
+            return new Run(table, directory, firsts, memory);
         } catch (RuntimeException | Error e) {
             memory.close();
             throw e;

@@ -1,7 +1,9 @@
 package io.cutline.shard.slab;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
 
 /** A run, and what has been written since. One thread at a time changes it, and any may read a {@link SlabView}. */
@@ -47,6 +49,14 @@ final class Slab {
 
     SlabView view() {
         return new SlabView(run, runEnds, published, tailEnds);
+    }
+
+    /** Which slots have rows now. */
+    IntPredicate slotsWithRows() {
+        LooseRows rows = published;
+        BitSet added = new BitSet();
+        Arrays.stream(rows.keys(), 0, rows.size()).forEach(added::set);
+        return slot -> (run.hasRows(slot) || added.get(slot)) && !vacated.get(slot);
     }
 
     LooseRows.Copier copierFrom(Rows source) {

@@ -15,6 +15,7 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.ArrayUtil;
@@ -56,6 +57,49 @@ public final class Slabs implements AutoCloseable {
         this.pool = pool;
         this.cache = cache;
         slabs = new AtomicReferenceArray<>(homes.slabs());
+    }
+
+    /**
+     * Takes over slabs that were saved.
+     *
+     * @param layout as {@link Homes#layout} gave it
+     */
+    public static Slabs of(List<SlabImage> images, List<LearntNumbers> layout, ChildPool pool, ColumnCache cache) {
+        Slabs all = new Slabs(new Homes(layout.size(), images.size() - layout.size()), pool, cache);
+        for (int slab = 0; slab < images.size(); slab++) {
+            Slots slots = new Slots(slab < layout.size() ? layout.get(slab) : null, images.get(slab).unnumbered);
+            all.homes.restore(slab, slots, images.get(slab).slab.slotsWithRows());
+        }
+        layout.stream().filter(Objects::nonNull).forEach(all.homes::place);
+        for (int slab = 0; slab < images.size(); slab++) {
+            all.slabs.set(slab, images.get(slab).take());
+        }
+        return all;
+    }
+
+    /** The slabs as they are, or none once they are freed. */
+    public synchronized List<SlabImage> images() {
+        return IntStream.range(0, closed ? 0 : count())
+                .filter(slab -> slabs.get(slab).run().memory().tryRetain())
+                .mapToObj(
+                        slab -> new SlabImage(slabs.get(slab), homes.slots(slab).unnumbered()))
+                .toList();
+    }
+
+    /** Ends the rows of a slab that are not live, at their members' numbers. Only before anything else reads or changes that slab. */
+    public void endAllBut(int slab, LongPredicate isLive, Sight at) {
+        SlabView view = slabs.get(slab).view();
+        endAllBut(view.run.table(), view.run.slots(), view.runEnds, isLive, at);
+        endAllBut(view.tail, view.tail.keys(), view.tailEnds, isLive, at);
+    }
+
+    private static void endAllBut(Rows rows, int[] slots, Ends ends, LongPredicate isLive, Sight at) {
+        for (int row = 0; row < rows.size(); row++) {
+            long name = rows.name(row);
+            if (at.has(RowName.member(name)) && !isLive.test(name)) {
+                ends.mark(row, slots[row], name, at.of(RowName.member(name)), 1);
+            }
+        }
     }
 
     public Homes homes() {
@@ -210,13 +254,8 @@ public final class Slabs implements AutoCloseable {
 
     /** As {@link #merge}, in the order of another epoch of its shard. */
     public void renumber(LearntNumbers next, Rewrite rewrite) {
-        Slab slab = slabs.get(next.name().shard());
-        SlabView view = slab.view();
-        BitSet added = new BitSet();
-        Arrays.stream(view.tail.keys(), 0, view.tail.size()).forEach(added::set);
-        IntPredicate hasRows = slot ->
-                (view.run.hasRows(slot) || added.get(slot)) && !slab.vacated().get(slot);
-        rewrite(next.name().shard(), rewrite, null, homes.plan(next, hasRows));
+        int slab = next.name().shard();
+        rewrite(slab, rewrite, null, homes.plan(next, slabs.get(slab).slotsWithRows()));
     }
 
     private void rewrite(int number, Rewrite rewrite, Loader loader, Homes.Relayout relayout) {

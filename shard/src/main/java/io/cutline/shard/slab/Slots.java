@@ -1,6 +1,7 @@
 package io.cutline.shard.slab;
 
 import io.cutline.core.expr.value.SeededHash;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -49,6 +50,10 @@ final class Slots {
 
     int id(int slot) {
         return slot < base ? unnumbered[slot] : numbers.id(slot - base);
+    }
+
+    int[] unnumbered() {
+        return Arrays.copyOf(unnumbered, base);
     }
 
     int addUnnumbered(int id) {

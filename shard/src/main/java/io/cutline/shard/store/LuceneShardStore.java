@@ -19,6 +19,7 @@ import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.LocalNumberings;
 import io.cutline.shard.projection.Projections;
+import io.cutline.shard.projection.ShardFolder;
 import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
 import io.cutline.shard.scan.ElementScanner;
@@ -113,6 +114,11 @@ public final class LuceneShardStore implements ShardStore {
         return new MMapDirectory(folder, NoLockFactory.INSTANCE);
     }
 
+    /** Keeps join indices in this folder, and takes them from there as their shards open. Call it before any does. */
+    public void saveJoinIndicesIn(Path folder) throws IOException {
+        projections.saveIn(folder, background::merge);
+    }
+
     @Override
     public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) throws IOException {
         ShardFiles files = new ShardFiles(disk.apply(folder));
@@ -127,7 +133,7 @@ public final class LuceneShardStore implements ShardStore {
                     workshop,
                     onFailure);
             register(shard);
-            shard.warmUp();
+            projections.opened(new ShardFolder(shard, shard.maxSeqNo(), folder, shard::commit), shard::warmUp);
             return shard;
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(opened);

@@ -26,12 +26,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Joins of every kind, by keys of every type, recur over shards that are written, flushed, merged and reopened. Their origins gain and
+ * Joins of every kind, by keys of every type, recur over shards that are written, flushed, merged and reopened, in a store that restarts from its files. Their origins gain and
  * repeat keys, renumber, drop keys that have rows, lose writes and fall silent. A join that is not declined must equal nested loops
  * over the model, for any shards, numbers, epochs and places.
  */
 class JoinIndexPropertyTest {
-    private static final int STEPS = 300;
+    private static final int STEPS = 250;
+    private static final int STEPS_PER_RESTART = 70;
 
     /** Positions among the model's columns: an id, a number, a keyword, a double, and a keyword of ever more values. */
     private static final List<Integer> KEYS = List.of(0, 3, 4, 8, 10);
@@ -52,7 +53,7 @@ class JoinIndexPropertyTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void joinsEqualNestedLoops(long seed) throws IOException {
-        try (RandomShards opened = new RandomShards(root, seed)) {
+        try (RandomShards opened = new RandomShards(root, seed, seed % 6 > 0)) {
             shards = opened;
             random = opened.random;
             draws = opened.draws;
@@ -62,6 +63,13 @@ class JoinIndexPropertyTest {
             List<ScanSpec> specs = Stream.generate(draws::spec).limit(8).toList();
             for (int step = 0; step < STEPS; step++) {
                 changeOrigin(random.nextBoolean() ? driving : KEYS.get(random.nextInt(1, KEYS.size())));
+                if (step % STEPS_PER_RESTART == STEPS_PER_RESTART - 1) {
+                    opened.restart(() -> {});
+                    opened.store.joinIndices().learnFrom(PlainOrigin.all(origins.values()));
+                    opened.pass(1);
+                } else if (step % STEPS_PER_RESTART == STEPS_PER_RESTART / 2) {
+                    opened.pass(8);
+                }
                 opened.stepOr(() -> check(specs.get(random.nextInt(specs.size())), driving));
             }
             assertThat(answered).isGreaterThanOrEqualTo(opened.isTight ? 0 : 10);

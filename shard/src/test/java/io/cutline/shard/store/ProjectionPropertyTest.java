@@ -42,7 +42,7 @@ class ProjectionPropertyTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void scansEqualTheModel(long seed) throws IOException {
-        try (RandomShards shards = new RandomShards(root, seed)) {
+        try (RandomShards shards = new RandomShards(root, seed, false)) {
             random = shards.random;
             draws = shards.draws;
             store = shards.store;

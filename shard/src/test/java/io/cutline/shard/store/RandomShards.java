@@ -39,28 +39,58 @@ final class RandomShards implements AutoCloseable {
     final Draws draws;
     final boolean isTight;
     final ProjectionMode mode;
-    final LuceneShardStore store;
+    LuceneShardStore store;
 
     private final Path root;
-    private final ManualBackground background = new ManualBackground();
+    private final Limits limits;
+    private ManualBackground background;
     private final List<Member> members = new ArrayList<>();
     private final ChildPool offHeap;
     private final int entriesPerField;
     private long entries;
 
-    RandomShards(Path root, long seed) throws IOException {
+    /** @param savesRows whether its join indices count as large */
+    RandomShards(Path root, long seed, boolean savesRows) throws IOException {
         this.root = root;
         random = new SplittableRandom(seed);
         draws = new Draws(random, 40 << random.nextInt(6));
         entriesPerField = 1 + 20 * (int) (seed % 3);
         isTight = seed % 4 == 3;
-        Limits limits =
+        Limits usual =
                 new Limits(isTight ? 100_000L << random.nextInt(4) : 1 << 28, 1 << 20, 1 << 17, Duration.ofSeconds(20));
+        limits = new Limits(
+                usual.pool(), usual.oneMemtableBytes(), usual.memtableAge(), savesRows ? 1 : usual.manyRows());
         offHeap = limits.pool().child(MemoryUse.PROJECTIONS);
         mode = seed % 5 == 1 ? ProjectionMode.ON : seed % 5 == 2 ? ProjectionMode.RANDOM : ProjectionMode.AUTO;
-        store = new LuceneShardStore(mode, limits, background::nanoTime, background, LuceneShardStore::map);
+        openStore();
         for (int shard = random.nextInt(1, 7); shard > 0; shard--) {
             members.add(new Member(shard));
+        }
+    }
+
+    private void openStore() throws IOException {
+        background = new ManualBackground();
+        store = new LuceneShardStore(mode, limits, background::nanoTime, background, LuceneShardStore::map);
+        store.saveJoinIndicesIn(root.resolve("joins"));
+    }
+
+    void pass(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            background.pass(1);
+            background.runAll();
+        }
+    }
+
+    /** Stops the store, with nothing lost of the shards, and starts another on its files. */
+    void restart(IORunnable whileStopped) throws IOException {
+        for (Member member : members) {
+            member.shard.commit();
+        }
+        close();
+        whileStopped.run();
+        openStore();
+        for (Member member : members) {
+            member.reopen();
         }
     }
 
@@ -120,6 +150,7 @@ final class RandomShards implements AutoCloseable {
     private final class Member {
         private final int number;
         Model model;
+        Path folder;
         Shard shard;
 
         Member(int number) throws IOException {
@@ -150,7 +181,11 @@ final class RandomShards implements AutoCloseable {
 
         private void open() throws IOException {
             model = new Model(number);
-            Path folder = Files.createTempDirectory(root, "shard");
+            folder = Files.createTempDirectory(root, "shard");
+            reopen();
+        }
+
+        void reopen() throws IOException {
             shard = store.open(folder, new ShardStore.Settings(INDEX, group(), number, 1000), _ -> {});
         }
     }

@@ -1,0 +1,279 @@
+package io.cutline.shard.projection;
+
+import io.cutline.core.wire.Codec;
+import io.cutline.shard.column.CodeDictionary;
+import io.cutline.shard.column.Dictionary;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.slab.Blobs;
+import io.cutline.shard.slab.LearntNumbers;
+import io.cutline.shard.slab.SavedSlab;
+import io.cutline.shard.slab.Sight;
+import io.cutline.shard.slab.SlabImage;
+import io.cutline.shard.slab.Stored;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Stream;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.IOSupplier;
+
+/** One writing of an index's join indices to their folder. What has not changed since the last keeps its file. For one thread. */
+final class Save implements AutoCloseable {
+    static final String CONTENTS = "contents";
+
+    /** A dictionary only grows, so of pieces of this many values only the last is written again. */
+    static final int PIECE_VALUES = 1 << 18;
+
+    /** A save leaves at least one part in this many of the disk free. */
+    private static final int FREE_SHARE = 10;
+
+    /** Names what a file holds: this part of something that never changes there. */
+    record Content(Object identity, int from, int to) {}
+
+    private record Image(
+            Demand demand, List<Member> members, Sight sight, List<LearntNumbers> layout, List<SlabImage> slabs) {}
+
+    private final Workshop workshop;
+    private final Path folder;
+    private final Blobs blobs;
+    private final Map<Content, String> earlier;
+    private final Map<Content, String> files = new HashMap<>();
+    private final Set<String> used = new HashSet<>(Set.of(CONTENTS));
+    private final List<Image> images = new ArrayList<>();
+    private boolean published;
+
+    Save(Workshop workshop, Path folder, Map<Content, String> earlier, Runnable checkpoint) throws IOException {
+        this.workshop = workshop;
+        this.folder = folder;
+        this.earlier = earlier;
+        blobs = new Blobs(folder, checkpoint);
+    }
+
+    /**
+     * Gives the files that the next save can keep. Rows are taken first, then numbers, and then dictionaries, so each has all that
+     * those before it refer to.
+     */
+    Map<Content, String> write(List<Demand> demands, List<ShardFolder> shards, boolean withRows) throws IOException {
+        for (Demand demand : demands) {
+            demand.alone(() ->
+                    demand.keeper.projection().filter(_ -> withRows).ifPresent(kept -> take(demand, kept, shards)));
+        }
+        requireRoom();
+        List<Learner> learners = demands.stream()
+                .flatMap(demand -> Stream.concat(Stream.of(demand.learner), demand.wanted.links().stream()))
+                .distinct()
+                .toList();
+        List<SavedIndex.Join> joins = new ArrayList<>();
+        for (Demand demand : demands) {
+            joins.add(write(demand, learners));
+        }
+        List<SavedIndex.Learnt> learnt = new ArrayList<>();
+        for (Learner learner : learners) {
+            learnt.add(write(learner));
+        }
+        UUID mark = UUID.randomUUID();
+        int[] numbers = shards.stream()
+                .mapToInt(each -> each.shard().settings().shard())
+                .toArray();
+        byte[] contents = Codec.of(SavedIndex.class)
+                .encode(new SavedIndex(mark, numbers, writeDictionaries(learners), learnt, joins));
+        List<ShardFolder> marked = images.isEmpty() ? List.of() : shards;
+        for (ShardFolder shard : marked) {
+            shard.mark(mark);
+        }
+        published = true;
+        blobs.publish(CONTENTS, out -> blobs.put(MemorySegment.ofArray(contents), out));
+        used.addAll(files.values());
+        blobs.deleteAllBut(used);
+        for (ShardFolder shard : marked) {
+            shard.deleteMarksBut(mark);
+        }
+        return files;
+    }
+
+    /** Takes nothing while its slabs differ in their columns. */
+    private void take(Demand demand, Projection kept, List<ShardFolder> shards) {
+        List<Member> members = shards.stream()
+                .map(open -> kept.memberOf(open.shard()))
+                .filter(Objects::nonNull)
+                .toList();
+        Sight sight = Projection.sightOf(members, Member::followed, 0);
+        List<SlabImage> slabs = kept.slabs().images();
+        if (slabs.stream().map(SlabImage::columns).distinct().count() == 1) {
+            List<Member> whole = members.stream()
+                    .filter(member ->
+                            member.columns().containsAll(slabs.getFirst().columns()))
+                    .toList();
+            images.add(new Image(demand, whole, sight, kept.slabs().homes().layout(), slabs));
+        } else {
+            slabs.forEach(SlabImage::close);
+        }
+    }
+
+    private void requireRoom() throws IOException {
+        long bytes = images.stream()
+                .flatMap(image -> image.slabs().stream())
+                .filter(slab -> !earlier.containsKey(contentOf(slab)))
+                .mapToLong(SlabImage::runBytes)
+                .sum();
+        FileStore disk = Files.getFileStore(folder);
+        if (disk.getUsableSpace() - 2 * bytes < Math.min(FREE_SHARE * bytes, disk.getTotalSpace() / FREE_SHARE)) {
+            throw new IOException("the disk has too little room for " + (bytes >> 20) + " MB");
+        }
+    }
+
+    static Content contentOf(SlabImage slab) {
+        return new Content(slab.runIdentity(), 0, 0);
+    }
+
+    private String file(Content content, IOSupplier<String> write) throws IOException {
+        if (!files.containsKey(content)) {
+            String old = earlier.get(content);
+            files.put(content, old != null && Files.exists(folder.resolve(old)) ? old : write.get());
+        }
+        return files.get(content);
+    }
+
+    private Optional<Image> imageBy(Learner learner) {
+        return images.stream()
+                .filter(image -> image.demand().learner.equals(learner))
+                .findAny();
+    }
+
+    private SavedIndex.Join write(Demand demand, List<Learner> learners) throws IOException {
+        Optional<Image> image = imageBy(demand.learner);
+        return new SavedIndex.Join(
+                learners.indexOf(demand.learner),
+                demand.wanted.links().stream()
+                        .map(learners::indexOf)
+                        .filter(position -> position >= 0)
+                        .toList(),
+                demand.wanted.fields().stream().map(SharedField::column).toList(),
+                demand.wanted.filtered().stream().map(SharedField::column).toList(),
+                image.isEmpty() ? Optional.empty() : Optional.of(write(image.get())));
+    }
+
+    private SavedIndex.SlabFiles write(Image image) throws IOException {
+        List<SavedSlab> slabs = new ArrayList<>();
+        for (SlabImage slab : image.slabs()) {
+            try (slab) {
+                slabs.add(slab.writeRest(
+                        file(contentOf(slab), () -> slab.writeRun(blobs)), image.sight(), blobs, workshop.pool()));
+                used.addAll(List.of(slabs.getLast().tail(), slabs.getLast().rest()));
+            }
+        }
+        List<LearntNumbers> followed = followed(image);
+        return new SavedIndex.SlabFiles(
+                image.slabs().getFirst().columns().stream()
+                        .map(column -> new SavedIndex.Held(column.field().column(), column.isText()))
+                        .toList(),
+                image.members().stream()
+                        .map(member -> new SavedIndex.Shard(
+                                member.shard.settings().shard(),
+                                member.number,
+                                image.sight().of(member.number)))
+                        .toList(),
+                image.layout().stream()
+                        .mapToInt(numbers -> numbers == null ? -1 : followed.indexOf(numbers))
+                        .toArray(),
+                slabs);
+    }
+
+    private static List<LearntNumbers> followed(Image image) {
+        return image.layout().stream().filter(Objects::nonNull).toList();
+    }
+
+    /** The numberings that slabs follow come first. */
+    private SavedIndex.Learnt write(Learner learner) throws IOException {
+        Set<LearntNumbers> all =
+                new LinkedHashSet<>(imageBy(learner).map(Save::followed).orElse(List.of()));
+        all.addAll(learner.current());
+        List<SavedIndex.Numbers> numberings = new ArrayList<>();
+        for (LearntNumbers numbers : all) {
+            int sorted = numbers.name().sorted();
+            long[] digests = numbers.digests();
+            int count = sorted + digests.length - 1;
+            numberings.add(new SavedIndex.Numbers(
+                    numbers.name(),
+                    file(
+                            new Content(numbers.identity, -1, sorted),
+                            () -> blobs.write(out -> blobs.put(numbers.ids(0, sorted), out))),
+                    file(
+                            new Content(numbers.identity, sorted, count),
+                            () -> blobs.write(out -> {
+                                blobs.put(MemorySegment.ofArray(digests), out);
+                                blobs.put(numbers.ids(sorted, count), out);
+                            }))));
+        }
+        CodeDictionary codes = learner.ids().numbers();
+        List<String> pieces = codes == null
+                ? List.of()
+                : pieces(
+                        codes.identity,
+                        codes.size(),
+                        (piece, out) -> blobs.put(MemorySegment.ofArray(codes.codes(piece.from(), piece.to())), out));
+        return new SavedIndex.Learnt(learner.field().column(), learner.origin(), pieces, numberings);
+    }
+
+    private List<SavedIndex.Keywords> writeDictionaries(List<Learner> learners) throws IOException {
+        List<Stored> coded = Stream.concat(
+                        learners.stream()
+                                .map(learner -> new Stored(
+                                        learner.field(), learner.ids().dictionary())),
+                        images.stream().flatMap(image -> image.slabs().getFirst().columns().stream()))
+                .filter(column -> column.dictionary() != null)
+                .distinct()
+                .toList();
+        List<SavedIndex.Keywords> all = new ArrayList<>();
+        for (Stored column : coded) {
+            Dictionary dictionary = column.dictionary();
+            if (!dictionary.equals(column.field().dictionary())) {
+                throw new CancellationException();
+            }
+            int size = dictionary.size();
+            all.add(new SavedIndex.Keywords(
+                    column.field().column(), size, pieces(dictionary.identity, size, (piece, out) -> {
+                        int[] lengths = new int[piece.to() - piece.from()];
+                        blobs.put(MemorySegment.ofArray(dictionary.copy(piece.from(), lengths)), out);
+                        blobs.put(MemorySegment.ofArray(lengths), out);
+                    })));
+        }
+        return all;
+    }
+
+    private interface PieceWriter {
+        void write(Content piece, DataOutput out) throws IOException;
+    }
+
+    private List<String> pieces(Object identity, int size, PieceWriter writer) throws IOException {
+        List<String> names = new ArrayList<>();
+        for (int from = 0; from < size; from += PIECE_VALUES) {
+            Content piece = new Content(identity, from, Math.min(size, from + PIECE_VALUES));
+            names.add(file(piece, () -> blobs.write(out -> writer.write(piece, out))));
+        }
+        return names;
+    }
+
+    @Override
+    public void close() throws IOException {
+        images.forEach(image -> image.slabs().forEach(SlabImage::close));
+        try (blobs) {
+            if (!published) {
+                blobs.deleteWritten();
+            }
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package io.cutline.shard.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.value.Values;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.Write;
+import io.cutline.shard.join.IndexJoin;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The ways in which a join by numbers could give a wrong row, one at a time. Each answer is compared with nested loops. */
+class JoinIndexTest {
+    private static final int ROWS = 1000;
+
+    @TempDir
+    Path root;
+
+    private JoinedShards built() throws IOException {
+        JoinedShards node = new JoinedShards(root, 1 << 26);
+        node.put(0, ROWS, n -> n % 10 == 0 ? "nobody's" + n % 7 : "k" + n % JoinedShards.KEYS);
+        node.awaitAnswer(node.everything());
+        return node;
+    }
+
+    @Test
+    void aNewNumberFindsTheRowsThatItsKeyHasLongHadOrTheJoinIsDeclined() throws IOException {
+        try (JoinedShards node = built()) {
+            node.origin.setDown(true);
+            Stream.of("nobody's3", "k1", "nobody's3", null).forEach(node.origin::add);
+            assertThat(node.answers(node.everything())).isFalse();
+
+            node.origin.setDown(false);
+            node.awaitAnswer(node.everything());
+            node.pass(2);
+            node.put(0, ROWS / 2, _ -> "nobody's3");
+            assertThat(node.answers(node.everything()))
+                    .as("once its rows have moved to the number")
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void bothEpochsAnswerWhileASlabIsRewrittenAndNoKeyIsSpelledAgain() throws IOException {
+        try (JoinedShards node = built()) {
+            JoinCheck old = node.everything();
+            node.origin.renumber(0, key -> !key.equals("k1"));
+            node.origin.endOldEpochs();
+            JoinCheck renumbered = node.everything();
+            node.awaitAnswer(renumbered);
+
+            for (int second = 0; second < 3; second++) {
+                node.put(second, 50, n -> "k" + n);
+                assertThat(node.answers(old)).isTrue();
+                assertThat(node.answers(renumbered)).isTrue();
+                node.pass(1);
+            }
+            assertThat(node.origin.numbersSpelled()).isEqualTo(JoinedShards.KEYS);
+            assertThat(node.store
+                            .joinIndices()
+                            .locate(node.origin.origin, Vector.of(Type.TEXT, List.of("k1")))
+                            .orElseThrow())
+                    .extracting(set -> set.extent().name().epoch() + ": " + set.size())
+                    .containsExactly("2: 0", "1: 0", "1: 0");
+
+            node.origin.add("k1");
+            node.awaitAnswer(node.everything());
+        }
+    }
+
+    @Test
+    void numbersThatAnOriginGivesAgainAfterALossAreLearntAfresh() throws IOException {
+        try (JoinedShards node = built()) {
+            IntStream.range(0, 20).forEach(n -> node.origin.add("k" + n));
+            JoinCheck before = node.everything();
+            node.awaitAnswer(before);
+
+            IntStream.range(0, 3).forEach(shard -> node.origin.loseWrites(shard, () -> "nobody's1"));
+
+            node.awaitAnswer(node.everything());
+            assertThat(node.answers(before))
+                    .as("nobody knows any more what they spelled")
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aReaderBelowWhatHasBeenMergedIsDeclined() throws IOException {
+        try (JoinedShards node = built()) {
+            Shard shard = node.shards.getFirst();
+            ShardReader old = Scans.open(shard, shard.maxSeqNo());
+            node.put(0, ROWS, _ -> "k2");
+            node.pass(80);
+
+            assertThat(node.answers(node.everything(), List.of(old))).isFalse();
+            assertThat(node.answers(node.everything())).isTrue();
+        }
+    }
+
+    @Test
+    void aColumnOfFewValuesGetsMoreThanItsTableHolds() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 1 << 26)) {
+            for (int values : new int[] {256, 257, 600}) {
+                node.apply(
+                        0,
+                        IntStream.range(0, ROWS)
+                                .mapToObj(n -> OneShard.document("d" + n, "k" + n % 9, Values.mix(n % values)))
+                                .toList());
+                for (Op op : List.of(Op.GE, Op.LT, Op.EQ, Op.NE)) {
+                    Expr filter = Exprs.compare(op, OneShard.N, new Expr.Literal(Type.BIGINT, Values.mix(256)));
+                    JoinCheck check =
+                            new JoinCheck(OneShard.spec(filter), node.origin.draw(1, 1, IndexJoin.Match.PAIRS));
+                    node.awaitAnswer(check);
+                    node.pass(20);
+                    assertThat(node.answers(check)).isTrue();
+                }
+            }
+        }
+    }
+
+    /** One key has more rows than a morsel, and only the rows in the middle of each key pass. */
+    @Test
+    void largeSlabsAreDividedAndLongKeysAreReadThrough() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 1 << 26)) {
+            IntStream.range(0, 2400).forEach(n -> node.origin.add("k" + (JoinedShards.KEYS + n % 2300)));
+            node.put(0, 70_000, n -> "k" + (n % 3 == 0 ? 5 : n % 2600));
+            Expr middle = Exprs.and(List.of(
+                    Exprs.compare(Op.GE, OneShard.N, new Expr.Literal(Type.BIGINT, 30_000L)),
+                    Exprs.compare(Op.LT, OneShard.N, new Expr.Literal(Type.BIGINT, 30_900L))));
+            for (IndexJoin.Match match :
+                    List.of(IndexJoin.Match.PAIRS, IndexJoin.Match.ROW_ONCE, IndexJoin.Match.MEMBER_ONCE)) {
+                node.awaitAnswer(new JoinCheck(OneShard.spec(middle), node.origin.draw(1, 1, match)));
+            }
+        }
+    }
+
+    @Test
+    void aColumnThatThereIsNoRoomForLeavesTheOtherJoinsAnswered() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 300_000)) {
+            node.put(0, 10_000, n -> "k" + n % JoinedShards.KEYS);
+            ScanSpec narrow = new ScanSpec(OneShard.COLUMNS.subList(1, 3), Expr.TRUE, List.of(), List.of(0, 1));
+            JoinCheck withoutIds = new JoinCheck(narrow, node.origin.draw(0, 0.1, IndexJoin.Match.PAIRS));
+            node.awaitAnswer(withoutIds);
+
+            for (int second = 0; second < 3; second++) {
+                assertThat(node.answers(node.everything())).isFalse();
+                node.pass(1);
+                assertThat(node.answers(withoutIds)).isTrue();
+            }
+        }
+    }
+
+    /** Writes, merges, new numbers, moves and epochs each have a thread, or share the clock's. */
+    @Test
+    void joinsAreRightBesideAWriterAndChangesOfEpoch() throws Exception {
+        try (JoinedShards node = built();
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            AtomicInteger answered = new AtomicInteger();
+            AtomicInteger seconds = new AtomicInteger();
+            AtomicBoolean failed = new AtomicBoolean();
+            List<IOConsumer<RandomGenerator>> roles = List.of(
+                    random -> write(node, random, seconds),
+                    _ -> node.background.runAll(),
+                    random -> answered.addAndGet(join(node, random)),
+                    random -> answered.addAndGet(join(node, random)));
+            List<Callable<Object>> loops = roles.stream()
+                    .<Callable<Object>>map(role -> () -> {
+                        RandomGenerator random = new SplittableRandom(roles.indexOf(role));
+                        try {
+                            while (!failed.get()
+                                    && (answered.get() < Integer.getInteger("joins", 300) || seconds.get() < 150)) {
+                                role.accept(random);
+                            }
+                        } catch (IOException | RuntimeException | Error e) {
+                            failed.set(true);
+                            throw e;
+                        }
+                        return role;
+                    })
+                    .toList();
+            for (Future<Object> loop : threads.invokeAll(loops)) {
+                loop.get();
+            }
+        }
+    }
+
+    /** It joins too, so that it cannot leave the others far behind. */
+    private static void write(JoinedShards node, RandomGenerator random, AtomicInteger seconds) throws IOException {
+        for (int entry = 0; entry < 20; entry++) {
+            node.apply(
+                    random.nextInt(2),
+                    Stream.generate(() -> "d" + random.nextInt(ROWS))
+                            .limit(5)
+                            .map(id -> random.nextInt(3) == 0
+                                    ? new Write.Delete(id, Optional.empty())
+                                    : OneShard.document(id, anyKey(random), random.nextInt(ROWS)))
+                            .toList());
+        }
+        IntStream.range(0, 4).forEach(_ -> node.origin.add(anyKey(random)));
+        if (seconds.incrementAndGet() % 3 == 0) {
+            node.origin.renumber(random.nextInt(3), _ -> random.nextInt(8) > 0);
+        }
+        node.background.pass(1);
+        join(node, random);
+    }
+
+    private static String anyKey(RandomGenerator random) {
+        return "k" + random.nextInt(1 + random.nextInt(2 * JoinedShards.KEYS));
+    }
+
+    /** 1 if it is answered. */
+    private static int join(JoinedShards node, RandomGenerator random) {
+        Expr filter = Exprs.compare(Op.GE, OneShard.N, new Expr.Literal(Type.BIGINT, random.nextLong(ROWS)));
+        var match = List.of(IndexJoin.Match.PAIRS, IndexJoin.Match.ROW_ONCE, IndexJoin.Match.MEMBER_ONCE)
+                .get(random.nextInt(3));
+        JoinCheck check = new JoinCheck(OneShard.spec(filter), node.origin.draw(1, random.nextDouble(), match));
+        List<ShardReader> readers = new ArrayList<>();
+        for (Shard shard : node.shards.subList(random.nextInt(2), 2)) {
+            if (shard.openReader(shard.maxSeqNo() - random.nextInt(50))
+                    instanceof Shard.Opened.Ready(ShardReader reader)) {
+                readers.add(reader);
+            }
+        }
+        return !readers.isEmpty() && node.answers(check, readers) ? 1 : 0;
+    }
+}

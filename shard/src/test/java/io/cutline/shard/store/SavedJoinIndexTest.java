@@ -1,0 +1,132 @@
+package io.cutline.shard.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.shard.Shard;
+import io.cutline.shard.Write;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A store that starts has its join indices without being asked and without their origins, and never believes files that are not its shards'. */
+class SavedJoinIndexTest {
+    private static final int ROWS = 1000;
+
+    @TempDir
+    Path root;
+
+    private JoinedShards saved() throws IOException {
+        JoinedShards node = new JoinedShards(root, 1 << 26);
+        node.put(0, ROWS, n -> "k" + n % 400);
+        node.awaitAnswer(node.everything());
+        node.pass(8);
+        assertThat(node.savedFiles()).isNotEmpty();
+        return node;
+    }
+
+    private static void stop(JoinedShards node) throws IOException {
+        for (Shard shard : node.shards) {
+            shard.commit();
+        }
+        node.close();
+    }
+
+    private static void start(JoinedShards node) throws IOException {
+        node.start();
+        assertThat(node.store.joinIndices().areSavedOnesReady()).isFalse();
+        node.background.runAll();
+        assertThat(node.store.joinIndices().areSavedOnesReady()).isTrue();
+    }
+
+    @Test
+    void itCatchesUpOnWritesThatTheShardsNoLongerRemember() throws IOException {
+        try (JoinedShards node = saved()) {
+            List<Path> files = node.savedFiles();
+            node.put(ROWS / 2, 2 * ROWS, n -> "k" + n % 7);
+            node.apply(
+                    0,
+                    IntStream.range(0, 100)
+                            .<Write>mapToObj(n -> new Write.Delete("d" + n, Optional.empty()))
+                            .toList());
+            node.pass(200);
+            stop(node);
+            node.origin.setDown(true);
+
+            start(node);
+
+            assertThat(node.answers(node.everything())).isTrue();
+            node.pass(20);
+            assertThat(node.savedFiles())
+                    .as("no rows were copied from the shards, which would be saved")
+                    .isEqualTo(files);
+        }
+    }
+
+    @Test
+    void aCrashLosesNoWriteThatWasSaved() throws IOException {
+        try (JoinedShards node = saved()) {
+            node.put(0, ROWS, _ -> "k1");
+            assertThat(node.answers(node.everything())).isTrue();
+            node.close();
+
+            start(node);
+
+            assertThat(node.shards).allMatch(shard -> shard.maxSeqNo() == ROWS - 1);
+            node.put(0, ROWS / 2, _ -> "k2");
+            assertThat(node.answers(node.everything())).isTrue();
+        }
+    }
+
+    @Test
+    void aShardThatHasOtherWritesUnderTheSameNumbersIsCopiedAgain() throws IOException {
+        try (JoinedShards node = saved()) {
+            stop(node);
+            IOUtils.rm(node.folderOf(0));
+            try (OneShard other = new OneShard(Files.createDirectory(node.folderOf(0)), OneShard.ROOMY)) {
+                other.apply(IntStream.range(0, ROWS)
+                        .mapToObj(n -> OneShard.document("d" + n, "k" + n % 5, -n))
+                        .toList());
+                other.shard.commit();
+            }
+
+            start(node);
+
+            assertThat(node.answers(node.everything())).isTrue();
+        }
+    }
+
+    @Test
+    void damageToAnyFileCostsOnlyTime() throws IOException {
+        try (JoinedShards node = saved()) {
+            for (Path file : node.savedFiles()) {
+                stop(node);
+                byte[] sound = Files.readAllBytes(file);
+                byte[] damaged = sound.clone();
+                damaged[damaged.length * 2 / 3] ^= 1;
+                Files.write(file, damaged);
+
+                start(node);
+
+                node.awaitAnswer(node.everything());
+                Files.write(file, sound);
+            }
+        }
+    }
+
+    @Test
+    void theFilesGoWithTheLastShard() throws IOException {
+        try (JoinedShards node = saved()) {
+            node.shards.forEach(Shard::close);
+            node.pass(10);
+            assertThat(node.savedFiles()).as("the node may be stopping").isNotEmpty();
+            node.pass(60);
+            assertThat(node.savedFiles()).isEmpty();
+        }
+    }
+}
