@@ -2,6 +2,8 @@ package io.cutline.shard.codec;
 
 import io.cutline.core.memory.ChildPool;
 import java.io.IOException;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.apache.lucene.store.IndexInput;
@@ -27,6 +29,9 @@ public final class CodeTables {
 
         private volatile CodeTable table;
 
+        /** So that readers share a table that has been dropped, and do not each hold a copy. */
+        private volatile Reference<CodeTable> lastRead = new WeakReference<>(null);
+
         Stored(IndexInput file, long start) {
             this.file = file;
             this.start = start;
@@ -35,9 +40,8 @@ public final class CodeTables {
         CodeTable get() throws IOException {
             CodeTable known = table;
             if (known == null) {
-                IndexInput in = file.clone();
-                in.seek(start);
-                known = new CodeTable(in);
+                known = lastRead.get();
+                known = known == null ? read() : known;
                 if (owner == null) {
                     table = known;
                 } else {
@@ -45,6 +49,14 @@ public final class CodeTables {
                 }
             }
             return known;
+        }
+
+        private CodeTable read() throws IOException {
+            IndexInput in = file.clone();
+            in.seek(start);
+            CodeTable read = new CodeTable(in);
+            lastRead = new WeakReference<>(read);
+            return read;
         }
     }
 

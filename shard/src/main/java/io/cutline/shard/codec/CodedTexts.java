@@ -19,7 +19,7 @@ final class CodedTexts implements Texts {
     private static final int LEAST_CODED_BYTES = 4 << 10;
 
     /** A source is read through a reader for each of its fields, so none keeps a wide buffer. */
-    private static final int MOST_KEPT_BYTES = 16 << 10;
+    static final int MOST_KEPT_BYTES = 16 << 10;
 
     private final IndexInput file;
 

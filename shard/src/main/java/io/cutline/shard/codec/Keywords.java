@@ -1,6 +1,8 @@
 package io.cutline.shard.codec;
 
 import java.io.IOException;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.store.ByteArrayDataInput;
@@ -68,19 +70,18 @@ record Keywords(CodedTexts blocks) implements Texts {
             private final BytesRefBuilder keyword = new BytesRefBuilder();
             private int block = -1;
 
+            /** The block's bytes if they are too many to keep, or else null. */
+            private Reference<byte[]> wide;
+
             /** The ordinal of the keyword that was last spelled. */
             private int at;
 
             @Override
             public BytesRef get(int ordinal) throws IOException {
-                boolean elsewhere = ordinal / PER_BLOCK != block;
-                if (elsewhere) {
-                    in.reset(joined.get(ordinal / PER_BLOCK).bytes);
-                    block = ordinal / PER_BLOCK;
-                }
-                if (elsewhere || ordinal < at) {
-                    in.rewind();
-                    at = block * PER_BLOCK - 1;
+                if (ordinal / PER_BLOCK != block || wide != null) {
+                    enter(ordinal / PER_BLOCK);
+                } else if (ordinal < at) {
+                    rewind();
                 }
                 for (; at < ordinal; at++) {
                     int shared = in.readVInt();
@@ -89,7 +90,24 @@ record Keywords(CodedTexts blocks) implements Texts {
                     keyword.setLength(shared + added);
                     in.readBytes(keyword.bytes(), shared, added);
                 }
+                if (wide != null) {
+                    in.reset(BytesRef.EMPTY_BYTES);
+                }
                 return keyword.get();
+            }
+
+            private void enter(int number) throws IOException {
+                byte[] bytes = number == block ? wide.get() : null;
+                bytes = bytes == null ? joined.get(number).bytes : bytes;
+                wide = bytes.length > CodedTexts.MOST_KEPT_BYTES ? new WeakReference<>(bytes) : null;
+                block = number;
+                in.reset(bytes);
+                rewind();
+            }
+
+            private void rewind() {
+                in.rewind();
+                at = block * PER_BLOCK - 1;
             }
         };
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.FilterMergePolicy;
 import org.apache.lucene.index.MergeScheduler;
@@ -107,11 +108,13 @@ final class Merges extends FilterMergePolicy {
 
     /** The smallest first, which makes room for the next. A segment's files are written, and then copied into one. */
     private Optional<OneMerge> conversionAmong(List<SegmentCommitInfo> segments, Map<String, Served> known) {
+        ToLongFunction<SegmentCommitInfo> keptBytes = segment ->
+                bytesOf(segment) * known.get(segment.info.name).needed().cardinality() / segment.info.maxDoc();
         return segments.stream()
                 .filter(segment -> converting == null && !inconvertible.contains(segment.info.name))
                 .filter(segment -> known.get(segment.info.name) instanceof Served kept && kept.isOlder())
-                .min(Comparator.comparingLong(Merges::bytesOf))
-                .filter(segment -> 2 * bytesOf(segment) + SPARE_DISK_BYTES <= freeDiskBytes.getAsLong())
+                .min(Comparator.comparingLong(keptBytes))
+                .filter(segment -> 2 * keptBytes.applyAsLong(segment) + SPARE_DISK_BYTES <= freeDiskBytes.getAsLong())
                 .map(segment -> {
                     converting =
                             new Converting(segment, known.get(segment.info.name).needed());
