@@ -100,7 +100,9 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
         }
         int number = (int) ((start + at) / BLOCK_BYTES);
         heldTo = heldFrom;
-        if (readBlock(source, number, block) != file.checksums().get(number)) {
+        // First, so that its miss of the CPU's cache overlaps the block's.
+        int expected = file.checksums().get(number);
+        if (readBlock(source, number, block) != expected) {
             var damage = new CorruptIndexException("block " + number + " has changed on disk", file.input());
             file.onDamage().accept(damage);
             throw damage;
