@@ -23,6 +23,9 @@ final class JoinNest {
     /** It leaves bits for {@link JoinGraph} to give to dynamic filters. */
     private static final int MOST_INPUTS = 40;
 
+    /** A value that is computed at its input is carried through every join, so a nest ends where it would have more. */
+    private static final int MOST_COMPUTED = 2 * MOST_INPUTS;
+
     /** @param value over the input's columns: one of them, or a key that is computed from them */
     record Variable(int input, Expr value) {}
 
@@ -133,6 +136,10 @@ final class JoinNest {
     /** Below the joins it meets more rows. PostgreSQL may compute a key on those too, but no other value. */
     private boolean canSink(Expr value, boolean isKey) {
         return Long.bitCount(inputsRead(value)) == 1
+                && variables.stream()
+                                .filter(each -> !(each.value() instanceof Expr.Ref))
+                                .count()
+                        < MOST_COMPUTED
                 && !(isKey ? Terms.isFragile(value) : Exprs.canFail(value))
                 && Exprs.columns(value).stream()
                         .allMatch(variable -> variables.get(variable).value() instanceof Expr.Ref);
