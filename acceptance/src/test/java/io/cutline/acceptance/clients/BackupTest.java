@@ -79,6 +79,27 @@ class BackupTest {
     }
 
     @Test
+    void templatesComeBackAndLeaveTheRestoredIndicesAlone() throws IOException {
+        rest.put("/_index_template/kept", "{\"index_patterns\": \"kept-*\", \"priority\": 7}")
+                .require();
+        rest.put("/kept-1/_doc/1", "{\"n\": \"text\"}").require();
+        fresh.rest(0).put("/_template/other", """
+                {"index_patterns": "kept-*", "mappings": {"properties": {"n": {"type": "long"}}}}""").require();
+        String launcher = Program.HOME.resolve("bin/cutline").toString();
+        String folder = dir.resolve("backup").toString();
+
+        Program.run(Map.of(), launcher, "backup", "--http=" + cluster.node(0).http(), folder, "kept-1")
+                .require();
+        Program.run(Map.of(), launcher, "restore", "--http=" + fresh.node(0).http(), folder)
+                .require();
+
+        for (String path : List.of("/_index_template/kept", "/kept-1/_mapping")) {
+            assertThat(fresh.rest(0).get(path).require())
+                    .isEqualTo(rest.get(path).require());
+        }
+    }
+
+    @Test
     void rowsComeOnlyFromTheClusterThatHttpNames() throws IOException {
         rest.put("/twin", "{}").require();
         fresh.rest(0).put("/twin", "{}").require();

@@ -102,6 +102,24 @@ class FeedsTest {
                 .contains("already exists");
     }
 
+    @Test
+    void aTemplateMakesArraysOfWhatASinkMapsAsSingleValues() {
+        put(
+                        "/_index_template/topic",
+                        "{'index_patterns': 'topic', 'template': {'mappings': {'properties': {'lines': {'type': 'nested'}, 'tags': {'type': 'keyword', 'meta': {'array': 'true'}}}}}}")
+                .require();
+        put(
+                        "/topic?wait_for_active_shards=1",
+                        "{'mappings': {'properties': {'tags': {'type': 'text'}, 'lines': {'type': 'object', 'properties': {'n': {'type': 'long'}}}}}}")
+                .require();
+        put("/topic/_doc/1?refresh=true", "{'tags': ['a', 'b'], 'lines': [{'n': 1}, {'n': 2}]}")
+                .require();
+        assertThat(rest.sql("SELECT tags, (SELECT sum(n) FROM \"topic.lines\") FROM topic")
+                        .require()
+                        .get("rows"))
+                .hasToString("[[[\"a\",\"b\"],3]]");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {}                                                                                     | index_patterns

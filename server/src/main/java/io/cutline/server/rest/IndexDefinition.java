@@ -33,7 +33,7 @@ record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange
         return new IndexDefinition(SettingsJson.parse(settings), mapping, AliasEndpoints.parse(index, aliases));
     }
 
-    /** Objects merge, and a field replaces. A sink calls an array of objects an object, so one that is nested stays so. */
+    /** Objects merge, and a field replaces. A sink's mapping does not show arrays, so what is nested or an array below stays so. */
     private static void layOver(ObjectNode below, ObjectNode above) {
         above.forEachEntry((key, value) -> {
             if (!key.equals("properties")
@@ -47,6 +47,11 @@ record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange
             if (isObject(fields.path(name)) && isObject(field)) {
                 layOver((ObjectNode) fields.get(name), (ObjectNode) field);
             } else {
+                if (field instanceof ObjectNode own
+                        && !isObject(own)
+                        && fields.path(name).has("meta")) {
+                    own.putIfAbsent("meta", fields.get(name).get("meta"));
+                }
                 fields.set(name, field);
             }
         });

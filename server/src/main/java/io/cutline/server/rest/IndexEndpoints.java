@@ -32,7 +32,7 @@ public final class IndexEndpoints {
     public void addTo(Router router) {
         Router readers = router.needing(Right.READ);
         Router admins = router.needing(Right.ADMIN);
-        admins.add("PUT", "/{index}", this::create, "dry_run");
+        admins.add("PUT", "/{index}", this::create, "dry_run", "ignore_templates");
         readers.add("GET", "/{index}", request -> describe(request, "aliases", "mappings", "settings"));
         admins.add("DELETE", "/{index}", this::delete, "ignore_unavailable");
         readers.add("GET", "/{index}/_mapping", request -> describe(request, "mappings"));
@@ -52,8 +52,12 @@ public final class IndexEndpoints {
         body.path("aliases")
                 .fieldNames()
                 .forEachRemaining(alias -> request.caller().require(Right.ADMIN, alias));
-        IndexDefinition index =
-                IndexDefinition.of(name, admin.templatesFor(name).join(), body);
+        IndexDefinition index = IndexDefinition.of(
+                name,
+                request.flag("ignore_templates")
+                        ? List.of()
+                        : admin.templatesFor(name).join(),
+                body);
         if (request.param("dry_run").filter(value -> !value.equals("false")).isPresent()) {
             IndexRules.checkName(name);
             IndexRules.checkFields(index.mapping());

@@ -6,11 +6,16 @@ import com.google.common.collect.ImmutableMap;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Type;
 import io.cutline.plan.algebra.Lists;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One search: its page of hits, their total and its aggregations. The answer is kept until it is whole. */
@@ -20,7 +25,7 @@ final class Search implements Job {
 
     private static final int BYTES_PER_HIT = 256;
 
-    private record Hit(int place, String id, Object version, String source, List<Object> sort) {}
+    private record Hit(int place, String id, Object version, List<Object> sort) {}
 
     private final Reading reading;
     private final Targets targets;
@@ -34,6 +39,9 @@ final class Search implements Job {
     private final boolean withVersions;
     private final boolean continues;
 
+    /** A sort reads every column of each row that it considers, and sources take ten times as long as the rest. */
+    private final boolean sortsSources;
+
     /** Whether OpenSearch would choose the page by relevance. It can then be given only if it has every match. */
     private final boolean needsRanking;
 
@@ -42,6 +50,10 @@ final class Search implements Job {
 
     private final long startNanos = System.nanoTime();
     private final List<Hit> hits = new ArrayList<>();
+
+    /** By the index's place, and then by id. */
+    private final Map<Integer, Map<String, String>> sources = new HashMap<>();
+
     private long total;
     private int rounds;
 
@@ -87,6 +99,7 @@ final class Search implements Job {
         conditions = QueryDsl.compile(body.get("query"), targets, reading);
         postFilters = QueryDsl.compile(body.get("post_filter"), targets, reading);
         sorting = new Sorting(body.get("sort"), body.get("search_after"), targets, reading.now());
+        sortsSources = source.wanted() && from == 0 && sorting.narrowsEarly();
         needsRanking = !sorting.isGiven() && conditions.stream().anyMatch(QueryDsl.Condition::ranks);
         aggregations = new Aggregations(reading, targets, Lists.map(conditions, QueryDsl.Condition::sql), body.json());
     }
@@ -105,6 +118,11 @@ final class Search implements Job {
             if (continues || (hits.size() == size && !(needsRanking && size > 0)) || (hits.isEmpty() && from > 0)) {
                 steps.add(new Step(count(), row -> total = (Long) row.getFirst()));
             }
+        }
+        if (rounds == 1 && source.wanted() && !sortsSources && !hits.isEmpty()) {
+            steps.add(new Step(
+                    fetch(),
+                    row -> addSource(((Long) row.get(0)).intValue(), (String) row.get(1), (String) row.get(2))));
         }
         rounds++;
         return Lists.concat(steps, aggregations.nextRound());
@@ -142,12 +160,32 @@ final class Search implements Job {
                 "SELECT ?, d._id?? FROM ? WHERE ? ORDER BY ? LIMIT ? OFFSET ?",
                 Sql.list(sorting.columns(scope)),
                 withVersions ? Sql.of(", d.?", Sql.name(Column.VERSION.name())) : Sql.NOTHING,
-                source.wanted() ? Sql.of(", d._source") : Sql.NOTHING,
+                sortsSources ? Sql.of(", d._source") : Sql.NOTHING,
                 scope.from(),
                 Sql.all(List.of(matches(scope), sorting.isOnPage(scope))),
                 sorting.order(false),
                 Sql.number(wanted),
                 Sql.number(skipped));
+    }
+
+    private Sql fetch() {
+        Map<Integer, List<String>> ids = hits.stream()
+                .collect(Collectors.groupingBy(Hit::place, Collectors.mapping(Hit::id, Collectors.toList())));
+        return Sql.join(
+                " UNION ALL ",
+                targets.scopes()
+                        .filter(scope -> ids.containsKey(scope.place()))
+                        .map(scope -> Sql.of(
+                                "SELECT ?, d._id, d._source FROM ? WHERE d._id = ANY (?)",
+                                Sql.number(scope.place()),
+                                scope.from(),
+                                Sql.array(Type.TEXT, ids.get(scope.place())))));
+    }
+
+    private void addSource(int place, String id, String whole) {
+        String kept = source.apply(whole);
+        reading.charge(ObjectVector.widthOf(kept));
+        sources.computeIfAbsent(place, _ -> new HashMap<>()).put(id, kept);
     }
 
     private void addHit(List<Object> row) {
@@ -156,12 +194,12 @@ final class Search implements Job {
                     "choosing a page of the matches by relevance",
                     "hits have no scores. Give a [sort], put the query in a [filter], or raise [size] to hold them all");
         }
-        String kept = source.wanted() ? source.apply((String) row.removeLast()) : "";
+        Optional<String> whole = sortsSources ? Optional.of((String) row.removeLast()) : Optional.empty();
         Object version = withVersions ? row.removeLast() : null;
-        reading.charge(BYTES_PER_HIT
-                + ObjectVector.widthOf(kept)
-                + row.stream().mapToLong(ObjectVector::widthOf).sum());
-        hits.add(new Hit(Sorting.placeOf(row), (String) row.getLast(), version, kept, sorting.shown(row)));
+        reading.charge(
+                BYTES_PER_HIT + row.stream().mapToLong(ObjectVector::widthOf).sum());
+        hits.add(new Hit(Sorting.placeOf(row), (String) row.getLast(), version, sorting.shown(row)));
+        whole.ifPresent(text -> addSource(hits.getLast().place(), hits.getLast().id(), text));
     }
 
     long total() {
@@ -208,7 +246,7 @@ final class Search implements Job {
         json.writeNullField("_score");
         if (source.wanted()) {
             json.writeFieldName("_source");
-            json.writeRawValue(hit.source());
+            json.writeRawValue(sources.get(hit.place()).get(hit.id()));
         }
         if (sorting.isGiven()) {
             json.writePOJOField("sort", hit.sort());

@@ -89,6 +89,18 @@ final class Sorting {
         return !keys.isEmpty();
     }
 
+    /** Whether the shards can pass over nearly all the rows that are not among the first. They cannot by text, or among ties. */
+    boolean narrowsEarly() {
+        return keys.isEmpty()
+                || keys.getFirst().name().equals(DOC)
+                || keys.getFirst()
+                        .field()
+                        .filter(field -> field.kind() == Field.Kind.DATE
+                                && !field.isArray()
+                                && keys.getFirst().missing().equals("_last"))
+                        .isPresent();
+    }
+
     /** What a hit is sorted by: {@code seq_no}, {@code shard} and {@code place}, and then a column for each key. */
     List<Sql> columns(Scope scope) {
         List<Sql> columns = new ArrayList<>(

@@ -50,12 +50,13 @@ public final class BackupCommand implements Callable<Integer> {
                                 .filter(described.get(name).types()::containsKey)
                                 .toList());
             }
+            List<Templates.Template> templates = Templates.read(options.node().rest());
             String taken = Instant.now().toString();
             Map<String, Fingerprint> contents = copy(described, columns, reader, writer);
             List<Manifest.Index> indices = names.stream()
                     .map(name -> entry(name, described.get(name), columns.get(name), writer, contents.get(name)))
                     .toList();
-            writer.finish(new Manifest(Manifest.FORMAT, taken, reader.cut(), indices));
+            writer.finish(new Manifest(Manifest.FORMAT, taken, reader.cut(), indices, templates));
             indices.forEach(index -> System.out.printf(
                     "%s: %,d documents%n", index.name(), index.contents().documents()));
         }

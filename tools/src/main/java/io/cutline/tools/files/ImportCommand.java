@@ -159,7 +159,7 @@ public final class ImportCommand implements Callable<Integer> {
                 .putObject("settings")
                 .put("number_of_shards", Objects.requireNonNullElseGet(shards, source::shards))
                 .put("gc_deletes", UNTIL_IT_ENDS);
-        copy.create(definition);
+        copy.createCopy(definition);
         System.out.println("Created " + copy.name());
         notes.forEach(note -> System.out.println("  " + note));
     }

@@ -8,8 +8,9 @@ import java.util.Map;
  * What a backup holds.
  *
  * @param cut with each shard's last sequence number
+ * @param templates null before format 3
  */
-record Manifest(int format, String taken, JsonNode cut, List<Index> indices) {
+record Manifest(int format, String taken, JsonNode cut, List<Index> indices, List<Templates.Template> templates) {
     static final int FORMAT = 3;
 
     /**

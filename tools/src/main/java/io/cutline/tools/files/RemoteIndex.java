@@ -94,9 +94,15 @@ record RemoteIndex(RestClient rest, String name) {
         rest.delete(path()).require();
     }
 
+    /** It has only what the definition says, whatever templates match its name. */
+    void createCopy(ObjectNode definition) {
+        rest.put(path() + "?ignore_templates=true", definition.toString()).require();
+    }
+
     /** Whether an index of this name could be created with that mapping. */
     boolean wouldTake(JsonNode mappings) {
-        RestClient.Response response = rest.put(path() + "?dry_run=true", Json.write(Map.of("mappings", mappings)));
+        RestClient.Response response =
+                rest.put(path() + "?dry_run=true&ignore_templates=true", Json.write(Map.of("mappings", mappings)));
         if (response.status() == BAD_REQUEST) {
             return false;
         }

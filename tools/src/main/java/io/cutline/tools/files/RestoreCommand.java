@@ -64,6 +64,9 @@ public final class RestoreCommand implements Callable<Integer> {
             }
         }
         restoreAliases(indices);
+        if (names.isEmpty() && manifest.templates() != null) {
+            Templates.restore(options.node().rest(), manifest.templates());
+        }
         return 0;
     }
 
@@ -108,7 +111,7 @@ public final class RestoreCommand implements Callable<Integer> {
     private void restore(Manifest.Index index, BackupFolder folder, Router router, CutReader reader)
             throws IOException, SQLException {
         ObjectNode definition = RemoteIndex.definition(index.settings(), Map.of());
-        remote(index).create(definition);
+        remote(index).createCopy(definition);
         System.out.println("Restoring " + index.name() + ". If this stops, delete the index before you try again.");
         reader.requireSameOverHttp(index.name());
         Optional<ObjectNode> nested = nestedFields(index);
@@ -121,7 +124,7 @@ public final class RestoreCommand implements Callable<Integer> {
             }
             System.out.println("Starting again, with the nested fields mapped last, since " + refused.getMessage());
             remote(index).delete();
-            remote(index).create(definition);
+            remote(index).createCopy(definition);
             sent = fill(index, folder, router, Optional.empty());
         }
         // Columns follow from sources and the mapping, so none is read, and every width is 0.

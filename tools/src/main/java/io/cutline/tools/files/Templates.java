@@ -1,0 +1,56 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A cluster's index templates, as a backup keeps them. */
+final class Templates {
+    private static final int BAD_REQUEST = 400;
+    private static final int NOT_FOUND = 404;
+
+    /** @param endpoint {@code _index_template}, or the legacy {@code _template} */
+    record Template(String endpoint, String name, JsonNode body) {}
+
+    private Templates() {}
+
+    /** All that the user may see. */
+    static List<Template> read(RestClient rest) {
+        List<Template> all = new ArrayList<>();
+        list(rest, "_index_template")
+                .path("index_templates")
+                .forEach(each -> all.add(new Template(
+                        "_index_template", each.required("name").asText(), each.required("index_template"))));
+        list(rest, "_template").forEachEntry((name, body) -> all.add(new Template("_template", name, body)));
+        return all;
+    }
+
+    /** A backup is also taken before an upgrade, of a version that has no templates. */
+    private static JsonNode list(RestClient rest, String endpoint) {
+        RestClient.Response response = rest.get("/" + endpoint);
+        return response.status() == BAD_REQUEST || response.status() == NOT_FOUND
+                ? Json.MAPPER.createObjectNode()
+                : response.require();
+    }
+
+    /** One whose name or patterns another has since taken is left to that. */
+    static void restore(RestClient rest, List<Template> templates) {
+        for (Template template : templates) {
+            String path = "/" + template.endpoint() + "/" + URLEncoder.encode(template.name(), StandardCharsets.UTF_8);
+            RestClient.Response response =
+                    rest.put(path + "?create=true", template.body().toString());
+            if (response.status() / 100 == 4) {
+                System.out.printf(
+                        "The template %s was not restored: %s%n",
+                        template.name(), response.json().at("/error/reason").asText());
+            } else {
+                response.require();
+                System.out.printf("Restored the template %s%n", template.name());
+            }
+        }
+    }
+}
