@@ -23,7 +23,7 @@ class UnknownFormatTest {
 
     /** The first changes the codec's name, and the others the version that follows a format's name. */
     @ParameterizedTest
-    @CsvSource({"segments_, Lucene, 0", "segments_, segments, 11", ".si, SegmentInfo, 14"})
+    @CsvSource({"segments_, Cutline, 0", "segments_, segments, 11", ".si, SegmentInfo, 14"})
     void theSameByteIsDamageOnlyIfItsChecksumFails(String name, String landmark, int offset) throws IOException {
         try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
             one.put(0, 10);
