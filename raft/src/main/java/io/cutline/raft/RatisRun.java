@@ -1,10 +1,12 @@
 package io.cutline.raft;
 
+import com.google.common.collect.MapMaker;
 import io.cutline.raft.recovery.Machine;
 import io.cutline.raft.recovery.Voters;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,10 @@ import org.apache.ratis.util.LifeCycle;
 final class RatisRun implements AutoCloseable {
     /** However slow a follower is, the log is held back for it by no more files than this. */
     private static final int MAX_HELD_SEGMENTS = 256;
+
+    /** Each entry asks for them several times. A configuration never changes, and is known here by its identity. */
+    private static final Map<RaftConfiguration, Voters> VOTERS =
+            new MapMaker().weakKeys().makeMap();
 
     private final Wiring wiring;
     private final LogCache cache;
@@ -149,7 +155,9 @@ final class RatisRun implements AutoCloseable {
     }
 
     static Voters votersIn(RaftConfiguration configuration) {
-        return new Voters(names(configuration.getCurrentPeers()), names(configuration.getPreviousPeers()));
+        return VOTERS.computeIfAbsent(
+                configuration,
+                _ -> new Voters(names(configuration.getCurrentPeers()), names(configuration.getPreviousPeers())));
     }
 
     private static List<String> names(Collection<RaftPeer> peers) {

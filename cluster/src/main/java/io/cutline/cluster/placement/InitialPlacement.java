@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /** The first placement of a group. */
 public final class InitialPlacement {
     /** A group applies its log on one thread and is copied whole, so it is kept from growing large. */
-    private static final int MAX_SHARDS_PER_GROUP = 100;
+    private static final int MAX_SHARDS_PER_GROUP = 200;
 
     /** With fewer sets than this, the nodes that are left over are too large a part of the cluster to leave idle. */
     private static final int MANY_SETS = 4;

@@ -96,7 +96,8 @@ class PlacementPlannerTest {
     @CsvSource({
         "6, 4, 480, 6",
         "6, 1, 480, 6",
-        "3, 8, 480, 5",
+        "3, 8, 480, 3",
+        "3, 8, 1000, 5",
         "6, 4, 4, 4",
         "30, 16, 30, 20",
         "30, 16, 480, 30",
@@ -105,7 +106,8 @@ class PlacementPlannerTest {
         "64, 1, 480, 21",
         "64, 2, 480, 42",
         "64, 1, 8, 8",
-        "12, 1, 480, 8",
+        "12, 1, 480, 4",
+        "12, 1, 1000, 8",
         "1000, 1, 480, 333"
     })
     void autoUsesEveryNodeButGivesNoneMoreGroupsThanItCanRun(int nodes, int cores, int shards, int groups) {
