@@ -110,9 +110,9 @@ class FeedsTest {
                 .require();
         put(
                         "/topic?wait_for_active_shards=1",
-                        "{'mappings': {'properties': {'tags': {'type': 'text'}, 'lines': {'type': 'object', 'properties': {'n': {'type': 'long'}}}}}}")
+                        "{'mappings': {'properties': {'raw': {'type': 'binary'}, 'tags': {'type': 'text'}, 'lines': {'type': 'object', 'properties': {'n': {'type': 'long'}}}}}}")
                 .require();
-        put("/topic/_doc/1?refresh=true", "{'tags': ['a', 'b'], 'lines': [{'n': 1}, {'n': 2}]}")
+        put("/topic/_doc/1?refresh=true", "{'raw': 'AA==', 'tags': ['a', 'b'], 'lines': [{'n': 1}, {'n': 2}]}")
                 .require();
         assertThat(rest.sql("SELECT tags, (SELECT sum(n) FROM \"topic.lines\") FROM topic")
                         .require()

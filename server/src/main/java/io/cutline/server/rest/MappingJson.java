@@ -110,7 +110,11 @@ final class MappingJson {
                 Json.asObject(object.path("properties"), "properties").properties()) {
             String name = Mapping.checkedName(path.isEmpty() ? property.getKey() : path + "." + property.getKey());
             ObjectNode definition = Json.asObject(property.getValue(), "field [" + name + "]");
-            boolean looksLikeObject =
+            if (definition.path("type").asText().equals("binary")) {
+// Nothing can search one in OpenSearch either.
+definition = Json.object().put("enabled", false);
+}
+boolean looksLikeObject =
                     definition.has("properties") || definition.has("dynamic") || definition.has("enabled");
             String type = definition.path("type").asText(looksLikeObject ? "object" : "");
             if (type.equals("nested") && (!definition.has("enabled") || flag(definition, "enabled", name))) {
