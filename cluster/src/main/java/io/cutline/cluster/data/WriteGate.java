@@ -37,6 +37,7 @@ public final class WriteGate {
     private final FileStore disk;
     private final long reserveBytes;
     private final ChildPool underWay;
+    private final ChildPool forSmall;
     private final AtomicLong readBytes = new AtomicLong();
     private final AtomicLong wideBytes = new AtomicLong();
 
@@ -47,6 +48,7 @@ public final class WriteGate {
 
     public WriteGate(Path dataFolder, ChildPool underWay) throws IOException {
         this.underWay = underWay;
+        forSmall = underWay.reserveForSmall();
         disk = Files.getFileStore(dataFolder);
         reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 20);
     }
@@ -58,7 +60,9 @@ public final class WriteGate {
             return refuse(ErrorCode.DISK_FULL, "the disk of the shard's leader is nearly full");
         }
         if (!underWay.tryCharge(bytes)) {
-            return refuse(ErrorCode.OVERLOADED, "the shard's leader has too many writes under way");
+            return bytes <= Math.min(ChildPool.SMALL_BYTES, Shard.WIDE_SOURCE_BYTES) && forSmall.tryCharge(bytes)
+                    ? CompletableFuture.completedFuture(new Verdict.Admitted(() -> forSmall.release(bytes)))
+                    : refuse(ErrorCode.OVERLOADED, "the shard's leader has too many writes under way");
         }
         Optional<WriteEntry.Wide> wide = WriteEntry.wideAmong(apply.shards());
         if (wide.isEmpty()) {

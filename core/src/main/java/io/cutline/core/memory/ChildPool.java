@@ -12,6 +12,9 @@ import java.util.concurrent.atomic.LongAdder;
  * recorded} afterwards, and its owner keeps it within the {@linkplain #allowanceBytes allowance}.
  */
 public final class ChildPool {
+    /** The most that one holder should have of a {@link #reserveForSmall}. */
+    public static final long SMALL_BYTES = 1 << 20;
+
     /** Gives memory back when another use needs it. */
     public interface Revoker {
         /**
@@ -73,6 +76,11 @@ public final class ChildPool {
     /** A part of this child that only its own limit binds. What it holds is recorded here, so other uses have that much less. */
     public ChildPool part(long limitBytes) {
         return new ChildPool(use, new ChildPool[0], limitBytes, 0, limitBytes, this);
+    }
+
+    /** For small requests that this child has refused. Large ones may fill its allowance, and that may even shrink under them. */
+    public ChildPool reserveForSmall() {
+        return part(guaranteedBytes / 4);
     }
 
     public void release(long bytes) {

@@ -26,6 +26,7 @@ public final class Budget {
     private static final long FORGIVEN_NANOS_PER_BYTE = 1000;
 
     private final ChildPool pool;
+    private final ChildPool reserve;
     private final LongSupplier nanoTime;
     private final long capacityBytes;
 
@@ -38,6 +39,7 @@ public final class Budget {
 
     public Budget(ChildPool pool, LongSupplier nanoTime) {
         this.pool = pool;
+        reserve = pool.reserveForSmall();
         this.nanoTime = nanoTime;
         capacityBytes = pool.limitBytes();
     }
@@ -81,6 +83,10 @@ public final class Budget {
     /** What one request holds. For one thread, except that while it waits it belongs to the lock of the budget. */
     public final class Share implements AutoCloseable {
         private long heldBytes;
+
+        /** The part of that which is from the reserve. */
+        private long reservedBytes;
+
         private long waitedNanos;
         private long waitingSinceNanos;
         private boolean replying;
@@ -96,13 +102,19 @@ public final class Budget {
                         capacityBytes >> 20,
                         " MB that cutline.memory allows for requests; split it");
             }
-            if (!pool.tryCharge(bytes) && !(endSlowRequests(bytes) && pool.tryCharge(bytes))) {
+            if (!pool.tryCharge(bytes) && !(endSlowRequests(bytes) && pool.tryCharge(bytes)) && !tryReserve(bytes)) {
                 throw ErrorCode.OVERLOADED.error(
                         "requests in flight fill the ",
                         pool.usedBytes() >> 20,
                         " MB that cutline.memory now allows for them; try again shortly");
             }
             heldBytes += bytes;
+        }
+
+        private boolean tryReserve(long bytes) {
+            boolean taken = heldBytes + bytes <= ChildPool.SMALL_BYTES && reserve.tryCharge(bytes);
+            reservedBytes += taken ? bytes : 0;
+            return taken;
         }
 
         /** For what cannot be split, and so may have the whole budget if that is less. */
@@ -177,7 +189,9 @@ public final class Budget {
         /** Gives everything back. The share may then grow again. */
         @Override
         public void close() {
-            pool.release(heldBytes);
+            pool.release(heldBytes - reservedBytes);
+            reserve.release(reservedBytes);
+            reservedBytes = 0;
             heldBytes = 0;
             replying = false;
             waitedNanos = 0;
