@@ -35,16 +35,17 @@ final class ClassPreloader {
     private ClassPreloader() {}
 
     /**
-     * If the JVM was given a cache, initialises all of Cutline's classes. Call it before there are other threads: two that
+     * If the JVM compiles in that way, initialises all of Cutline's classes. Call it before there are other threads: two that
      * initialise classes in different orders can deadlock. Without a cache, and given a core to spare, it only loads and verifies
      * them, in the background, which the first queries would otherwise wait for.
      */
     static void run() throws IOException {
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        List<String> names = classNames();
-        if (!jvm.getVMOption("AOTCache").getValue().isEmpty()) {
-            pace(names, name -> load(name, true), ClassPreloader::queuedMethods, MOST_PACING);
-        } else if (Runtime.getRuntime().availableProcessors() > 1) {
+        if (ManagementFactory.getRuntimeMXBean().getInputArguments().contains("-XX:+AOTCompileEagerly")) {
+            pace(classNames(), name -> load(name, true), ClassPreloader::queuedMethods, MOST_PACING);
+        } else if (jvm.getVMOption("AOTCache").getValue().isEmpty()
+                && Runtime.getRuntime().availableProcessors() > 1) {
+            List<String> names = classNames();
             // Asking for a class's constructors links it.
             Thread.ofPlatform()
                     .name("load-classes")
