@@ -193,7 +193,7 @@ public record NumberedJoin(
 
     private static boolean canMeet(Column key, Column column) {
         return Numberings.canNumber(key)
-                && Numberings.canNumber(column)
+                && Numberings.canNumber(column.in(List.of()))
                 && (key.type() == column.type()
                         || Exprs.widens(key.type(), column.type())
                         || Exprs.widens(column.type(), key.type()));
@@ -261,7 +261,6 @@ public record NumberedJoin(
     private static boolean isWhole(Pipeline.Scan scan, Facts facts) {
         return !(scan.extent().orElse(null) instanceof Pipeline.Rest)
                 && scan.spec().since().isEmpty()
-                && Column.nestingOf(scan.spec().columns()).isEmpty()
                 && scan.spec().mostTerms() <= facts.maxTerms(scan);
     }
 

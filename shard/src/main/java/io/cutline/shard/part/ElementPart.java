@@ -22,7 +22,7 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * A view of a part whose rows are the elements of one nested field, in the order of the rows that hold them. So scans, cached columns and
- * postings serve a nested table as they do any other. Its sequence numbers repeat, and a write adds or ends any number of its rows.
+ * postings serve a nested table as they do any other. Its sequence numbers are those of an {@link ElementShard}.
  *
  * <p>It stores nothing but where each holder's elements end, and which elements have been superseded. Both follow the part when it is read.
  */
@@ -42,6 +42,9 @@ public final class ElementPart extends Part {
     private Codes.Builder endsSoFar = new Codes.Builder(0, null);
     private volatile long endedThrough = -1;
 
+    /** The document of the last element whose number was asked for. The next is usually near. */
+    private volatile int lastNumbered;
+
     ElementPart(Part holders, List<String> nesting) {
         super(holders);
         this.holders = holders;
@@ -57,7 +60,7 @@ public final class ElementPart extends Part {
         return nesting.subList(0, nesting.size() - 1);
     }
 
-    /** Takes in the rows that the part has now, and their ends through this number, which it must have reached. */
+    /** Takes in the rows that the part has now, and their ends through this number of the documents, which it must have reached. */
     void follow(long seqNo) throws IOException {
         if (ends.size() < holders.rows() || endedThrough < seqNo) {
             synchronized (this) {
@@ -87,20 +90,27 @@ public final class ElementPart extends Part {
     }
 
     private void endRows(long seqNo) {
-        EndVersions theirs = holders.endVersions();
         if (endedThrough >= seqNo) {
             return;
-        } else if (endedThrough < 0) {
+        }
+        EndVersions theirs = documents().endVersions();
+        if (endedThrough < 0) {
             theirs.forEachThrough(
                     seqNo,
-                    (holder, at) -> rowsOf(holder).forEach(row -> endings().inherit(row, at)));
+                    (document, at) ->
+                            rowsOfDocument(document).forEach(row -> endings().inherit(row, ElementShard.firstOf(at))));
         } else {
-            Arrays.stream(holders.endings().between(endedThrough, seqNo))
+            Arrays.stream(documents().endings().between(endedThrough, seqNo))
                     .boxed()
                     .sorted(Comparator.comparingLong(theirs::endOf))
-                    .forEach(holder -> rowsOf(holder).forEach(row -> endings().add(row, theirs.endOf(holder))));
+                    .forEach(document -> rowsOfDocument(document)
+                            .forEach(row -> endings().add(row, ElementShard.firstOf(theirs.endOf(document)))));
         }
         endedThrough = seqNo;
+    }
+
+    private IntStream rowsOfDocument(int document) {
+        return IntStream.range(firstOfDocument(document), firstOfDocument(document + 1));
     }
 
     private IntStream rowsOf(int holder) {
@@ -137,20 +147,33 @@ public final class ElementPart extends Part {
 
     @Override
     public long seqNo(int row) {
-        return holders.seqNo(holderOf(row, 0));
+        int guess = lastNumbered;
+        int document = documentOf(row, firstOfDocument(guess) <= row ? guess : 0);
+        lastNumbered = document;
+        return ElementShard.firstOf(documents().seqNo(document)) + row - firstOfDocument(document);
     }
 
     @Override
     public Codes seqNos() {
-        int size = ends.size();
-        Codes.Builder numbers = new Codes.Builder(firstOf(size), null);
-        IntStream.range(0, size).forEach(holder -> rowsOf(holder).forEach(_ -> numbers.add(holders.seqNo(holder))));
+        int size = rows();
+        Codes.Builder numbers = new Codes.Builder(size, null);
+        IntStream.range(0, size).forEach(row -> numbers.add(seqNo(row)));
         return numbers.pack();
     }
 
     @Override
-    public int rowsThrough(long seqNo) {
-        return firstOf(Math.min(holders.rowsThrough(seqNo), ends.size()));
+    public int rowsThrough(long number) {
+        long seqNo = ElementShard.documentOf(number);
+        int end = rowsThroughDocument(seqNo);
+        return number == ElementShard.through(seqNo)
+                ? end
+                : (int) Math.min(end, rowsThroughDocument(seqNo - 1) + number - ElementShard.firstOf(seqNo) + 1);
+    }
+
+    private int rowsThroughDocument(long seqNo) {
+        int through =
+                holders instanceof ElementPart outer ? outer.rowsThroughDocument(seqNo) : holders.rowsThrough(seqNo);
+        return firstOf(Math.min(through, ends.size()));
     }
 
     private boolean isOwn(Column column) {

@@ -30,15 +30,21 @@ public final class PartsReader implements ShardReader {
         return parts;
     }
 
-    /** The same for a nested table. It lasts as long as this one, and need not be closed. */
+    /** The same for a nested table, in the numbers of an {@link ElementShard}. It lasts as long as this one, and need not be closed. */
     public PartsReader elements(List<String> nesting) {
-        return new PartsReader(
-                source,
-                seqNo,
-                parts().stream()
-                        .<Part>map(part -> part.elements(nesting, seqNo))
-                        .toList(),
-                () -> {});
+        return elements(nesting, ElementShard.through(seqNo), () -> {});
+    }
+
+    PartsReader elements(List<String> nesting, long number, Runnable whenClosed) {
+        List<Part> theirs = parts().stream()
+                .<Part>map(part -> part.elements(nesting, seqNo))
+                .toList();
+        return new PartsReader(new ElementShard(source, nesting), number, theirs, whenClosed);
+    }
+
+    /** With those that have been superseded. */
+    public long rows() {
+        return parts().stream().mapToLong(part -> part.rowsThrough(seqNo)).sum();
     }
 
     @Override

@@ -95,7 +95,7 @@ final class Demand {
         keeper = new Keeper(workshop, index, key, wanted, learner, evict);
         followedAtNanos = workshop.nanoTime().getAsLong();
         askedAtTick = workshop.tick();
-        large = Workshop.rowsOf(workshop.shardsOf(index)) >= workshop.manyRows();
+        large = Workshop.rowsOf(workshop.shardsOf(index, key)) >= workshop.manyRows();
     }
 
     void ask(Need need, Collection<Learner> links, int scans) {
@@ -157,7 +157,7 @@ final class Demand {
         // It holds a lock that other scans take, so it must keep its core.
         CpuScheduler.keepingCore(() -> Effort.unstoppable(() -> alone(() -> {
             if (!keeper.isResting()) {
-                boolean builds = keeper.lacksRows(workshop.shardsOf(index));
+                boolean builds = keeper.lacksRows(workshop.shardsOf(index, key));
                 work(builds, shard -> seqNos.computeIfAbsent(shard, Projection::laggingSeqNo), 1);
             }
             if (isOneIn(SCANS_PER_MERGE)) {
@@ -171,7 +171,7 @@ final class Demand {
         alone(() -> {
             keeper.attempt(takeSaved);
             work(
-                    keeper.lacksRows(workshop.shardsOf(index)),
+                    keeper.lacksRows(workshop.shardsOf(index, key)),
                     Projection::laggingSeqNo,
                     Math.min(MOST_THREADS, crew.threads()));
         });
@@ -202,7 +202,7 @@ final class Demand {
         if (builds) {
             keeper.attempt(() -> keeper.build(start, crew));
             // The scans that asked for a column which must be copied in another way need not ask again.
-            if (keeper.isResting() || !keeper.lacksRows(workshop.shardsOf(index))) {
+            if (keeper.isResting() || !keeper.lacksRows(workshop.shardsOf(index, key))) {
                 scansSinceBuild.set(0);
             }
         }
@@ -227,7 +227,7 @@ final class Demand {
 
     /** Follows, and starts any work that is due. About once a second. Says whether it is still worth keeping. */
     boolean maintain() {
-        List<LiveShard> shards = workshop.shardsOf(index);
+        List<LiveShard> shards = workshop.shardsOf(index, key);
         if (forgotten
                 || shards.isEmpty()
                 || idleTicks() > (learner == null ? TICKS_UNTIL_IDLE : TICKS_UNTIL_JOIN_IDLE)) {
@@ -255,7 +255,7 @@ final class Demand {
         if (scheduled || forgotten || keeper.isResting() || working.isLocked()) {
             return;
         }
-        List<LiveShard> shards = workshop.shardsOf(index);
+        List<LiveShard> shards = workshop.shardsOf(index, key);
         long rows = Workshop.rowsOf(shards);
         boolean builds = isWorthBuilding(rows) && keeper.lacksRows(shards) && builder.tryAcquire();
         if (!builds && !keeper.isUntidy()) {

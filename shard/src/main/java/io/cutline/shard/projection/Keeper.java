@@ -116,7 +116,7 @@ final class Keeper {
     /** Whether it has most rows with the wanted columns, so that scans can wait for the rest. */
     boolean serves() {
         List<SharedField> fields = wanted.columns().stream().map(Stored::field).toList();
-        List<LiveShard> shards = workshop.shardsOf(index);
+        List<LiveShard> shards = workshop.shardsOf(index, key);
         return projection()
                 .filter(kept -> shards.stream()
                         .map(kept::memberOf)
@@ -159,7 +159,7 @@ final class Keeper {
     /** Copies the rows that it lacks. */
     void build(ToLongFunction<LiveShard> start, Crew crew) {
         long startTick = workshop.tick();
-        List<LiveShard> shards = workshop.shardsOf(index);
+        List<LiveShard> shards = workshop.shardsOf(index, key);
         List<Stored> columns = wanted.columns();
         long rows = Workshop.rowsOf(shards);
         Optional<Projection> kept = sound(rows);

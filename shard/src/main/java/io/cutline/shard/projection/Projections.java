@@ -173,9 +173,11 @@ public final class Projections implements AutoCloseable {
         return saved.isPresent() && saved.get().isRestoring(indexOf(readers));
     }
 
+    /** Those that are saved, which the ones of nested tables are not. */
     List<Demand> joinIndicesOf(UUID index) {
         return joined.values().stream()
-                .filter(demand -> demand.index.equals(index))
+                .filter(demand ->
+                        demand.index.equals(index) && !demand.key.column().isNested())
                 .toList();
     }
 

@@ -3,6 +3,8 @@ package io.cutline.shard.projection;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.part.ElementShard;
 import io.cutline.shard.part.LiveShard;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,6 +35,15 @@ record Workshop(
                 .filter(shard -> !shard.isClosed() && shard.settings().index().equals(index))
                 .sorted(Comparator.comparingInt(shard -> shard.settings().shard()))
                 .map(LiveShard.class::cast)
+                .toList();
+    }
+
+    /** As the table that has this field sees them. */
+    List<LiveShard> shardsOf(UUID index, SharedField field) {
+        List<String> nesting = field.column().nesting();
+        return shardsOf(index).stream()
+                .map(shard -> nesting.isEmpty() ? shard : new ElementShard(shard, nesting))
+                .filter(shard -> !shard.isClosed())
                 .toList();
     }
 

@@ -92,7 +92,7 @@ public final class ColumnScanner implements Scanner {
     }
 
     static boolean canProject(ScanSpec spec) {
-        return spec.columns().stream().noneMatch(column -> column.type().isArray() || column.isNested());
+        return spec.columns().stream().noneMatch(column -> column.type().isArray());
     }
 
     private long scanParts(List<ShardReader> readers, Optional<SortKey> sort, Rows sink) {

@@ -10,8 +10,10 @@ import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.part.ElementShard;
 import io.cutline.shard.part.PartsReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -32,14 +34,23 @@ public final class ElementScanner implements Scanner {
         if (!spec.columns().stream().allMatch(column -> column.nesting().equals(nesting))) {
             throw new IllegalArgumentException("the columns are of several tables: " + spec.columns());
         }
-        inAnyOrder = scanners.apply(spec);
+        Optional<ScanSpec.Since> since = spec.since()
+                .map(old -> new ScanSpec.Since(
+                        Arrays.stream(old.seqNos()).map(ElementShard::through).toArray()));
+        ScanSpec ofElements =
+                since.map(old -> ScanSpec.changes(spec.columns(), old)).orElse(spec);
+        inAnyOrder = scanners.apply(ofElements);
         seqNoAt = spec.output().size();
-        inOrder = Suppliers.memoize(() -> scanners.apply(spec.alsoGiving(Column.SEQ_NO.in(nesting))));
+        inOrder = Suppliers.memoize(() -> scanners.apply(ofElements.alsoGiving(Column.SEQ_NO.in(nesting))));
     }
 
     @Override
     public long scan(ShardReader reader, long afterSeqNo, Pages sink) {
-        return inOrder.get().scan(((PartsReader) reader).elements(nesting), afterSeqNo, new WholeDocuments(sink));
+        return inOrder.get()
+                .scan(
+                        ((PartsReader) reader).elements(nesting),
+                        ElementShard.through(afterSeqNo),
+                        new WholeDocuments(sink));
     }
 
     @Override
@@ -63,13 +74,22 @@ public final class ElementScanner implements Scanner {
     }
 
     private static long rowsOf(List<ShardReader> readers) {
-        return Slice.of(readers).stream().mapToLong(Slice::rows).sum();
+        return readers.stream()
+                .mapToLong(reader -> ((PartsReader) reader).rows())
+                .sum();
     }
 
     private List<ShardReader> elements(List<ShardReader> readers) {
-        return readers.stream()
-                .<ShardReader>map(reader -> ((PartsReader) reader).elements(nesting))
-                .toList();
+        return readersOf(nesting, readers);
+    }
+
+    /** For any of the tables of the documents that these read. */
+    static List<ShardReader> readersOf(List<String> nesting, List<ShardReader> readers) {
+        return nesting.isEmpty()
+                ? readers
+                : readers.stream()
+                        .<ShardReader>map(reader -> ((PartsReader) reader).elements(nesting))
+                        .toList();
     }
 
     /** A cursor cannot point into a document. So a sink that has had enough is still given the rest of the one that it is in. */
@@ -97,8 +117,8 @@ public final class ElementScanner implements Scanner {
             if (owed == seqNos.length || !wanted) {
                 return owed == seqNos.length;
             }
-            lastSeqNo = throughSeqNo;
-            wanted = sink.accept(owed == 0 ? page : page.slice(owed, seqNos.length), throughSeqNo);
+            lastSeqNo = ElementShard.documentOf(throughSeqNo);
+            wanted = sink.accept(owed == 0 ? page : page.slice(owed, seqNos.length), lastSeqNo);
             return true;
         }
 

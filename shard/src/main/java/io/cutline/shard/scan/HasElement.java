@@ -9,6 +9,7 @@ import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.ElementPart;
+import io.cutline.shard.part.ElementShard;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -48,7 +49,11 @@ record HasElement(List<String> nesting, Filter filter, IntFunction<SharedField> 
     @Override
     public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
         ElementPart elements = slice.part().elements(nesting, slice.seqNo());
-        Slice theirs = new Slice(elements, elements.firstOf(slice.from()), elements.firstOf(slice.to()), slice.seqNo());
+        Slice theirs = new Slice(
+                elements,
+                elements.firstOf(slice.from()),
+                elements.firstOf(slice.to()),
+                ElementShard.through(slice.seqNo()));
         Scan scan = new Scan(filter, fields, memory);
         SliceFilter bound = theirs.rows() == 0 ? null : scan.bind(theirs);
         if (bound == null) {

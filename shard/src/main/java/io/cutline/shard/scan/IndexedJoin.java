@@ -97,7 +97,9 @@ final class IndexedJoin implements JoinScanner {
     }
 
     @Override
-    public Optional<Morsels> open(List<ShardReader> readers, int fromPlace, int toPlace, MemoryAccount memory) {
+    public Optional<Morsels> open(List<ShardReader> documents, int fromPlace, int toPlace, MemoryAccount memory) {
+        List<ShardReader> readers =
+                ElementScanner.readersOf(keys.getFirst().column().nesting(), documents);
         try {
             return projections
                     .prepare(readers, need, joins, keys)

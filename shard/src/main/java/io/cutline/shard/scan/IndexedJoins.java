@@ -40,7 +40,8 @@ public final class IndexedJoins implements JoinIndices {
                 && joins.stream()
                         .skip(1)
                         .allMatch(join -> Stored.hasCodes(spec.columns().get(join.column())))
-                && Numberings.canNumber(spec.columns().get(joins.getFirst().column()));
+                && Numberings.canNumber(
+                        spec.columns().get(joins.getFirst().column()).in(List.of()));
         return possible
                 ? new IndexedJoin(spec, joins, column -> cache.field(index, column), projections, memory)
                 : JoinIndices.NONE.scanner(index, spec, joins, memory);

@@ -1,6 +1,5 @@
 package io.cutline.shard.scan;
 
-import io.cutline.core.data.Column;
 import io.cutline.core.expr.SortKey;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
@@ -59,7 +58,7 @@ final class KeyedScan {
         double least = anyList ? Double.POSITIVE_INFINITY : 1.0 / VALUES_PER_KEY;
         for (Condition condition : filter.conditions()) {
             if (!(condition instanceof CodeCondition coded)
-                    || coded.field().column().equals(Column.ID)) {
+                    || coded.field().column().isId()) {
                 return Optional.empty();
             }
             if (condition instanceof InList list

@@ -6,6 +6,8 @@ public final class RowName {
 
     private static final int MEMBER_BITS = Integer.numberOfTrailingZeros(MOST_MEMBERS);
 
+    public static final long MAX_SEQ_NO = Long.MAX_VALUE >> MEMBER_BITS;
+
     private RowName() {}
 
     public static long of(int member, long seqNo) {

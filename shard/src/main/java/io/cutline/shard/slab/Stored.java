@@ -4,6 +4,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.SharedField;
+import java.util.List;
 
 /**
  * A column, and the way in which a projection holds it.
@@ -17,7 +18,7 @@ public record Stored(SharedField field, Dictionary dictionary) {
     }
 
     public static boolean hasCodes(Column column) {
-        return !column.fullText() && !column.equals(Column.ID) && !column.equals(Column.SOURCE);
+        return !column.fullText() && !column.isId() && !column.in(List.of()).equals(Column.SOURCE);
     }
 
     public boolean isText() {

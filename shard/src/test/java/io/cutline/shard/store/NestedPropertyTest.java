@@ -2,16 +2,19 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.shard.Lookup;
+import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
@@ -66,7 +69,7 @@ class NestedPropertyTest {
     @MethodSource("seeds")
     void everyScanEqualsTheModel(long seed) throws IOException {
         Random random = new Random(seed);
-        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+        try (OneShard one = new OneShard(folder, seed % 2 == 0 ? ProjectionMode.ON : ProjectionMode.RANDOM)) {
             Mapping mapping = OneShard.MAPPING;
             for (int step = 0; step < 30; step++) {
                 mapping = mapping.with(List.of(NESTED, SKU, QTY).subList(0, Math.min(3, step / 3)));
@@ -86,6 +89,7 @@ class NestedPropertyTest {
                 check(one, before, earlier);
                 checkChanges(one, before, earlier);
             }
+            assertThat(one.store.projectedScans()).isPositive();
             for (var source : sources.entrySet()) {
                 assertThat(((Lookup.Found) one.shard.get(source.getKey())).source())
                         .asString(StandardCharsets.UTF_8)
@@ -141,6 +145,23 @@ class NestedPropertyTest {
         Expr isWanted = Exprs.compare(Op.EQ, new Expr.Ref(3, Type.TEXT), WANTED);
         assertThat(paged(one, new ScanSpec(COLUMNS, isWanted, List.of(), ALL), seqNo))
                 .isEqualTo(found);
+
+        // By a key of the documents and by one of the elements, each from a projection.
+        for (int column : new int[] {1, 3}) {
+            List<Object> keys = List.of("k3", "k11", "s7", "s150");
+            var spec = new ScanSpec(
+                    COLUMNS, Expr.TRUE, List.of(new ScanSpec.Terms(column, Vector.of(Type.TEXT, keys))), ALL);
+            List<List<Object>> rows = new ArrayList<>();
+            try (ShardReader reader = Scans.open(one.shard, seqNo)) {
+                one.store
+                        .scanner(OneShard.INDEX, spec)
+                        .scanAll(List.of(reader), Optional.empty(), batch -> rows.addAll(Scans.boxed(batch)));
+            }
+            assertThat(HashMultiset.create(rows))
+                    .isEqualTo(HashMultiset.create(lines.stream()
+                            .filter(line -> line.get(column) != null && keys.contains(line.get(column)))
+                            .toList()));
+        }
 
         Expr eachSku = Exprs.call(Op.EACH, Type.TEXT, new Expr.Ref(2, Type.TEXT_ARRAY));
         Expr hasWanted = Exprs.call(

@@ -7,6 +7,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.value.Values;
+import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
@@ -48,8 +49,16 @@ final class OneShard implements AutoCloseable {
     }
 
     OneShard(Path folder, Limits limits, ShardStore.Settings settings) throws IOException {
+        this(folder, limits, settings, ProjectionMode.AUTO);
+    }
+
+    OneShard(Path folder, ProjectionMode mode) throws IOException {
+        this(folder, ROOMY, SETTINGS, mode);
+    }
+
+    private OneShard(Path folder, Limits limits, ShardStore.Settings settings, ProjectionMode mode) throws IOException {
         store = new LuceneShardStore(
-                limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
+                mode, limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
         shard = store.open(folder, settings, failures::add);
     }
 

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -118,8 +119,10 @@ public final class RestoreCommand implements Callable<Integer> {
         Sent sent;
         try {
             sent = fill(index, folder, router, nested);
-        } catch (Refused refused) {
-            if (nested.isEmpty()) {
+        } catch (IllegalStateException refused) {
+            if (nested.isEmpty()
+                    || Stream.<Throwable>iterate(refused, Objects::nonNull, Throwable::getCause)
+                            .noneMatch(Refused.class::isInstance)) {
                 throw refused;
             }
             System.out.println("Starting again, with the nested fields mapped last, since " + refused.getMessage());
