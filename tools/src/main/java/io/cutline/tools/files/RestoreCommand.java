@@ -119,13 +119,14 @@ public final class RestoreCommand implements Callable<Integer> {
         Sent sent;
         try {
             sent = fill(index, folder, router, nested);
-        } catch (IllegalStateException refused) {
+        } catch (RuntimeException refused) {
             if (nested.isEmpty()
                     || Stream.<Throwable>iterate(refused, Objects::nonNull, Throwable::getCause)
                             .noneMatch(Refused.class::isInstance)) {
                 throw refused;
             }
-            System.out.println("Starting again, with the nested fields mapped last, since " + refused.getMessage());
+            System.out.println(
+                    "Starting again, with the nested fields mapped last, since some documents are older than those.");
             remote(index).delete();
             remote(index).createCopy(definition);
             sent = fill(index, folder, router, Optional.empty());
