@@ -3,7 +3,7 @@ package io.cutline.shard;
 import io.cutline.core.settings.NodeSetting;
 import java.util.Locale;
 
-/** When a node keeps projections. Answers are the same in every mode, and all but the first are for testing that. */
+/** When a node keeps projections, and asks for numberings. Answers are the same in every mode, and all but the first are for testing that. */
 public enum ProjectionMode {
     /** Built in the background, once scans have asked for one often enough to repay it. */
     AUTO,

@@ -21,7 +21,7 @@ final class LocalEpoch {
     private static final Logger LOG = LoggerFactory.getLogger(LocalEpoch.class);
     private static final int ROWS_WORTH_A_LINE = 100_000;
 
-    private sealed interface State {}
+    sealed interface State {}
 
     /** @param stored whether its file is there, and has only to be opened */
     private record Awaited(Numbering.Saved saved, boolean stored) implements State {}

@@ -88,6 +88,7 @@ final class SparseBits {
     }
 
     /** Clears this bit, and all above it. */
+    @SuppressWarnings("ReferenceEquality")
     void truncate(int bit) {
         int word = bit >>> 6;
         long[] before = rewrite();

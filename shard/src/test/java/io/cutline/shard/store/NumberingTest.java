@@ -192,7 +192,7 @@ class NumberingTest {
     @Test
     void anEpochIsAnnouncedThenUsedAndTheOldOneStaysWhileACutNeedsIt() throws IOException {
         apply(document("a", "a", 1), document("b", "b", 2), document("c", "c", 3));
-        copy.shard.lease("cut", 0, Duration.ofSeconds(300));
+        copy.shard.lease("cut", 0, Duration.ofMinutes(5));
         renumber(0);
         apply(delete("b"), document("a", "a", 5), document("d", "d", 0));
         NumberingName old = extent().name();
@@ -340,7 +340,7 @@ class NumberingTest {
 
     @Test
     void aColumnOfFewValuesGetsIts257th() throws IOException {
-        apply(1000, i -> document("d" + i, 10 * (i % 250)));
+        apply(1000, i -> document("d" + i, 10L * (i % 250)));
         renumber(0);
         for (int added = 1; added <= 300; added++) {
             long value = 10L * added - 1005;
