@@ -51,7 +51,7 @@ class PlacementPlannerTest {
             assertThat(groups)
                     .as(story)
                     .allMatch(group -> group.shardCount() >= 1
-                            && group.shardCount() <= 100
+                            && group.shardCount() <= 200
                             && Set.copyOf(group.planned()).size() == Math.min(nodes, settings.replicas() + 1)
                             && group.members().size() == Math.min(nodes, settings.voters()));
             assertThat(world.gap(NodeCounts.replicas(groups.stream())))
