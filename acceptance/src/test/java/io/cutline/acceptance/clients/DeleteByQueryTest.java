@@ -80,6 +80,17 @@ class DeleteByQueryTest {
                 .isZero();
     }
 
+    @Test
+    void aFieldThatOneIndexKeepsUnmappedIsNotTakenToBeMissing() {
+        create("partly-1");
+        rest.put("/partly-2", "{}").require();
+        rest.put("/partly-2/_doc/1", json("{'n': 1}")).require();
+        RestClient.Response refused = rest.post(
+                "/partly-*/_delete_by_query", json("{'query': {'bool': {'must_not': {'exists': {'field': 'n'}}}}}"));
+        assertThat(refused.body()).contains("[n] is not mapped in [partly-2]");
+        assertThat(count("partly-*")).isEqualTo(301);
+    }
+
     /** Whichever of an update and a delete comes first wins, so this holds however the two interleave. */
     @Test
     void aDocumentThatHasChangedSinceTheCutStays() {

@@ -136,19 +136,35 @@ public final class Targets {
             return;
         }
         note(field);
-        boolean mapped = indices.stream()
-                .flatMap(index -> index.mapping().fields().stream())
-                .anyMatch(known -> isAtOrBelow(known, field));
+        boolean mapped = indices.stream().anyMatch(index -> maps(index, field));
         if (!mapped && (field.contains("*") || field.startsWith("_") || field.length() > Mapping.MAX_NAME_LENGTH)) {
             throw Options.unsupported(
                     "the field [" + field + "]", "name one that is mapped, _id, _index, _shard or _seq_no");
-        } else if (!mapped
-                && indices.stream().anyMatch(index -> index.mapping().dynamicAt(field) == Mapping.Dynamic.FALSE)) {
-            throw ErrorCode.UNDEFINED_COLUMN.error(
-                    "field [",
-                    field,
-                    "] is not mapped, so it cannot be searched. Add it to the mapping, which covers the earlier documents too");
+        } else if (!mapped) {
+            requireKnown(field);
         }
+    }
+
+    /** For work that must not take a document to lack a field merely because its own index does not map it. */
+    void requireFieldsKnownToAll() {
+        fieldsChecked.forEach(this::requireKnown);
+    }
+
+    private void requireKnown(String field) {
+        for (IndexInfo index : indices) {
+            if (!maps(index, field) && index.mapping().dynamicAt(field) == Mapping.Dynamic.FALSE) {
+                throw ErrorCode.UNDEFINED_COLUMN.error(
+                        "field [",
+                        field,
+                        "] is not mapped in [",
+                        index.name(),
+                        "]. Add it to the mapping, which covers the earlier documents too");
+            }
+        }
+    }
+
+    private static boolean maps(IndexInfo index, String field) {
+        return index.mapping().fields().stream().anyMatch(known -> isAtOrBelow(known, field));
     }
 
     Stream<Scope> scopes() {
