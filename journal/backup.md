@@ -37,3 +37,11 @@ Once, by hand, over TLS, on a shared and overloaded machine, so the times are ro
 a scan's batches are bounded in rows and not in bytes. It is not fixed.
 
 One node and one client thread carry the whole backup. At the rate above, 4 billion orders would take half a day. Nothing near that size was tried.
+
+## Tombstones
+
+A restore kept versions and dropped tombstones, so a feed that replayed an old write brought a deleted document back. Tombstones are in no cut: they are no rows, and expire by the log's clock.
+Making them a table would have cost every scan a case. So the leaders list them in pages, by sequence number. The backup lists them before its cut, goes on from there at its first row, and the restore
+drops those beyond the cut and those whose id is a document again. One is missed only if it is made after the first listing, and is then overwritten and flushed before the second. Its id is then a document again in the source.
+
+The first version wrote the file and never read it. Its test failed, which was also its proof.

@@ -111,3 +111,16 @@ lost an equality between two columns of one table, and changed none until the ge
 - A filter and a key that are correlated, such as a name that belongs to a hot key, are found out only by planning again. The stages before the change may be wasted, and nothing is remembered for the next run.
 - Scalar subqueries, recursion and the tries of a top-N pushdown are not planned again.
 - Text keys from the larger index are priced eightfold above 100,000 rows, from one observation at real size. None of this has itself run at real size.
+
+## Many computed keys
+
+`wide_self_join_ends_node.py` joins 60 copies of an index on 3,600 computed equalities. It took 79 s at ba9da66c and over 600 s once joins were ordered. With 24 copies, in one run each on busy cores, load included:
+
+| | s |
+| --- | --- |
+| ba9da66c | 36 |
+| ordered | 70 |
+| keys from columns that are tied already do not lower the estimate, which had been 1 row for 100,000 | 57 |
+| and a nest ends at 80 computed values | 23 |
+
+We took the estimate for the cause, and it was the smaller part. A nest computes each key at its input, so every row carried hundreds of columns through each spilled join. The script takes 45 s.

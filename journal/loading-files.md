@@ -36,3 +36,17 @@ Of 75 ways to save one table, none is misread but for serial days, which stay nu
 Some files that loaded rightly are now asked about, such as one whose only fractions have three places. `COPY`'s rows of nothing but NULLs are passed over with a spreadsheet's empty rows.
 
 **Tests.** `DataFileTest`, `LoadTest`, and kinds 11 to 14 of `repro/answers_differ.py`.
+
+## Five more kinds
+
+A tester found five files that still loaded wrongly in silence. No reading of them is sure, so each became a question with an option that settles it.
+
+| file | what raises the question | what it still misses |
+| --- | --- | --- |
+| only text, and no header | no name is a usual one, and each is written like some cell below it | a first row that alone has a digit, say |
+| cells parted by spaces | one column, whose lines split evenly | |
+| `NA` among text | any, but among codes of capitals | R's `NA` among country codes, without quotes |
+| serial days | five digits, under a name that suggests a day | other names |
+| a table as one JSON object | one document, whose members have the same labels, or that wraps rows | |
+
+Asking about every file of only text would be exact, and would refuse most clean ones.

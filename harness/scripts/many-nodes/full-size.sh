@@ -4,8 +4,10 @@
 
 client=               # the client's host. SETTINGS must set this too, and may set the rest
 files_port=8240
-warm_rounds=12        # the most rounds of warming, which ends sooner once the nodes no longer fetch the text of keys
-least_rounds=6        # but no sooner than this, since each node then sorts its orders once more
+replicas=2
+warm_rounds=20        # the most rounds of warming, which ends sooner once the join indices have stopped growing
+least_rounds=3
+supplier_changes=3600000 # an hour's worth, made before anything is timed
 round=20              # seconds for each, and for the writes alone
 rates=(25 50 100 200) # joins a second, tried in turn for $warmup and $healthy seconds each
 p99_ms=1000
@@ -16,7 +18,7 @@ checked=3000          # answers
 check_heap=24g        # a part takes about 80 bytes for each order and 400 for each supplier. The node is stopped first
 
 kinds=(latest spend top buyer search threeway idle)
-stages=(fill warm writes search kinds join check)
+stages=(fill warm age writes search kinds join check)
 
 publish_folder() {
   mkdir -p "$work/public"
@@ -117,7 +119,7 @@ note_placement() {
 
 stage_fill() {
   found
-  bench --create-only --replicas 0 "${load_options[@]}" | note_lines
+  bench --create-only --replicas "$replicas" "${load_options[@]}" | note_lines
   note_placement
   publish created "$work/records" loaded.json leaders.json
   for host in "${hosts[@]}"; do
@@ -130,14 +132,19 @@ stage_fill() {
 }
 
 stage_warm() {
-  local fetched=0 before number
+  local bytes=0 before number
   for ((number = 1; number <= warm_rounds; number++)); do
-    alone $((round + 120)) --connections 10 --duration "$round"
+    alone $((round + 120)) --connections 4 --duration "$round"
     snapshot "warm-$number"
-    before=$fetched fetched=$(total "warm-$number" cutline_keys_fetched_total)
-    note "round $number: each node fetched the text of $(((fetched - before) / count)) keys"
-    if ((number >= least_rounds && (fetched - before) / count < 100000)); then break; fi
+    before=$bytes bytes=$(total "warm-$number" 'cutline_memory_bytes{use="projections"}')
+    note "round $number: the projections take $((bytes >> 20)) MB"
+    if ((number >= least_rounds && bytes < before + before / 50)); then break; fi
   done
+}
+
+stage_age() {
+  bench --skip-load --check-later --supplier-changes "$supplier_changes" --join-rate 0 --warmup 0 --duration 1 --json "$work/age.json" |
+    grep --line-buffered '^Offering' | note_lines
 }
 
 stage_writes() {

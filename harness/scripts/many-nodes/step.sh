@@ -24,6 +24,7 @@ work=                # a folder for the node's data and log
 results=             # and one for what is kept
 zones=3              # the servers take turns among so many
 coordinators=0       # clients connect to so many servers, those after the seeds; 0 is all
+fronts=()            # or to these
 empty=0              # the first so many servers hold no data
 load_options=()      # for `bench --load-only`, such as --groups
 bench_options=()     # for the run, such as --join-rate
@@ -45,7 +46,7 @@ shift
 
 count=${#hosts[@]}
 seeds=$((count < 5 ? count : 5))
-if [ "$coordinators" = 0 ]; then fronts=("${hosts[@]}"); else fronts=("${hosts[@]:seeds:coordinators}"); fi
+if ((coordinators > 0)); then fronts=("${hosts[@]:seeds:coordinators}"); elif ((${#fronts[@]} == 0)); then fronts=("${hosts[@]}"); fi
 mkdir -p "$work" "$results"
 
 # addresses PORT HOST...
