@@ -77,7 +77,7 @@ def print_kinds() -> None:
     print(
         f"\nEach kind alone, with no writes. The nodes used {quiet:.1f} cores with nothing to do, which 'net' leaves out"
     )
-    print("  %-9s %8s %8s %8s %16s %12s" % ("", "queries", "CPU-ms", "net", "keys translated", "texts fetched"))
+    print("  %-9s %8s %8s %8s %16s %12s" % ("", "queries", "CPU-ms", "net", "by numbers", "declined"))
     mix = 0
     for kind, share in SHARES.items():
         if kind not in counts:
@@ -92,7 +92,7 @@ def print_kinds() -> None:
                 counts[kind],
                 used,
                 net,
-                *(growth(kind, "cutline_keys_" + how) / counts[kind] for how in ("translated", "fetched")),
+                *(growth(kind, "cutline_joins_" + how) for how in ("by_numbers", "declined")),
             )
         )
     print("  %-9s %26.0f" % ("the mix", mix))

@@ -48,7 +48,7 @@ class CatchingPlantedBugsTest {
             delimiter = '|',
             value = {
                 "reuse-unpatched        | 1 Exact              | --no-timing --faults pause --cache on",
-                "names-survive-restart  | 1 Exact              | --no-timing --faults kill --rounds 3 --cache off -Dcutline.key_numbers=on",
+                "shared-key-counts-once | 1 Exact              | --no-timing --faults kill --rounds 3 --cache off -Dcutline.key_numbers=on",
                 "share-held-cut         | 3 Never backwards    | --no-timing --faults pause --beside transactions",
                 "no-failover            | 6 Available          | --faults kill --nodes 5",
                 "trust-any-disk         | 7 No stale voice     | --no-timing --faults stale-wiped-down",

@@ -9,8 +9,8 @@ import io.cutline.cut.LatestDoesNotWait;
 import io.cutline.cut.NewestReaders;
 import io.cutline.cut.RareCuts;
 import io.cutline.cut.ShareHeldCut;
+import io.cutline.exec.coordinator.SharedKeyCountsOnce;
 import io.cutline.exec.exchange.NoFailover;
-import io.cutline.exec.keys.NamesSurviveRestart;
 import io.cutline.exec.task.RewindTooFar;
 import io.cutline.raft.recovery.TrustAnyDisk;
 import io.cutline.server.rest.WriteAsksEveryGroup;
@@ -30,7 +30,7 @@ public enum PlantedBug {
     RARE_CUTS(RareCuts.class),
     SKIP_LOG_ON_START(SkipLogOnStart.class),
     REUSE_UNPATCHED(ReuseUnpatched.class),
-    NAMES_SURVIVE_RESTART(NamesSurviveRestart.class),
+    SHARED_KEY_COUNTS_ONCE(SharedKeyCountsOnce.class),
     NO_FAILOVER(NoFailover.class),
     WRITE_ASKS_EVERY_GROUP(WriteAsksEveryGroup.class);
 

@@ -7,18 +7,13 @@ import java.util.Optional;
  * A column of text as codes in a dictionary of this node, so that equal codes are equal texts. No string is made until one is read.
  *
  * @param codes {@link TextDictionary#NONE} for NULL
- * @param origins present for a join's keys, which travel on as the numbers that they came as
  */
-public record CodedText(TextDictionary dictionary, int[] codes, Optional<Origins> origins) {
+public record CodedText(TextDictionary dictionary, int[] codes) {
     /** Longer text is never coded, so that spelling out a batch cannot take much memory. */
     public static final int LONGEST = 256;
 
     private static final int FEW_VALUES = 1024;
     private static final int SHORT_VALUE = 64;
-
-    public CodedText(TextDictionary dictionary, int[] codes) {
-        this(dictionary, codes, Optional.empty());
-    }
 
     /** Whether its dictionary is small enough to travel with it. */
     public boolean hasFewValues() {
@@ -38,12 +33,12 @@ public record CodedText(TextDictionary dictionary, int[] codes, Optional<Origins
     }
 
     CodedText gather(int[] rows, int count) {
-        return new CodedText(dictionary, pick(codes, rows, count), origins.flatMap(known -> known.gather(rows, count)));
+        return new CodedText(dictionary, pick(codes, rows, count));
     }
 
     /** Text that can travel only spelled out is counted as it would then be. */
     long sizeInBytes() {
-        long perRow = origins.isPresent() ? 8 : hasFewValues() ? 4 : 52 + dictionary.longest();
+        long perRow = hasFewValues() ? 4 : 52 + dictionary.longest();
         return 64 + perRow * codes.length;
     }
 
@@ -65,17 +60,7 @@ public record CodedText(TextDictionary dictionary, int[] codes, Optional<Origins
             }
             offset += part.codes.length;
         }
-        boolean numbered = shared && parts.stream().allMatch(part -> part.origins.isPresent());
-        return Optional.of(new CodedText(
-                shared ? first : merged,
-                codes,
-                numbered
-                        ? Optional.of(Origins.concat(
-                                parts.stream()
-                                        .map(part -> part.origins.orElseThrow())
-                                        .toList(),
-                                rows))
-                        : Optional.empty()));
+        return Optional.of(new CodedText(shared ? first : merged, codes));
     }
 
     static int[] pick(int[] values, int[] rows, int count) {

@@ -116,7 +116,7 @@ public final class ObjectVector implements Vector {
 
     @Override
     public Vector slice(int from, int to) {
-        return coded != null && coded.origins().isEmpty()
+        return coded != null
                 ? new ObjectVector(new CodedText(coded.dictionary(), Arrays.copyOfRange(coded.codes(), from, to)))
                 : Vector.super.slice(from, to);
     }

@@ -61,8 +61,7 @@ public enum NodeSetting {
     KEY_NUMBERS(
             Kind.oneOf("auto", "on", "off", "random"),
             "auto",
-            "For tests: `on` sends every join key that is a stored keyword as a number, "
-                    + "`off` none, and `random` also drops dictionaries and translations at random."),
+            "For tests: `on` and `random` send every join that can go by a join index to one, and `off` none."),
     SLOW_QUERY(Kind.TIME, "1s", "A query that takes longer is written to the log."),
     AUDIT(
             Kind.oneOf("on", "statements", "off"),

@@ -5,10 +5,10 @@ import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.admission.Permit;
 import io.cutline.exec.exchange.ExchangeManager;
-import io.cutline.exec.keys.Translator;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -23,7 +23,7 @@ record Coordinator(
         ExchangeManager exchanges,
         Locator locator,
         Worker worker,
-        Translator translator,
+
         SampleCache samples,
         IdleCursors idleCursors,
         Supplier<Permit> queryPermits,
@@ -31,9 +31,19 @@ record Coordinator(
         CpuScheduler cpu,
         Supplier<Memory> accounts,
         SpillFolder spillFolder,
-        Counter restarts,
-        Counter retries,
-        Counter hedges) {
+        Counters counters) {
+
+    record Counters(Counter restarts, Counter retries, Counter hedges, Counter byNumbers, Counter declined) {
+        Counters(MeterRegistry meters) {
+            this(
+                    meters.counter("cutline.query.restarts"),
+                    meters.counter("cutline.scan.retries"),
+                    meters.counter("cutline.scan.hedges"),
+                    meters.counter("cutline.joins.by_numbers"),
+                    meters.counter("cutline.joins.declined"));
+        }
+    }
+
     /** As a query sees it, whose role may allow less memory than the node does. */
     Coordinator within(Optional<Limit> limit) {
         if (limit.isEmpty()) {
@@ -45,7 +55,6 @@ record Coordinator(
                 exchanges,
                 locator,
                 worker,
-                translator,
                 samples,
                 idleCursors,
                 queryPermits,
@@ -53,9 +62,7 @@ record Coordinator(
                 cpu,
                 () -> accounts.get().within(limit),
                 spillFolder,
-                restarts,
-                retries,
-                hedges);
+                counters);
     }
 
     String self() {

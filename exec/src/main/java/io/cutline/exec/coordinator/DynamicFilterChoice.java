@@ -4,15 +4,15 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Vector;
 import io.cutline.exec.Engine;
-import io.cutline.exec.keys.KeyNumbers;
 import io.cutline.exec.operator.BuildSide;
 import io.cutline.exec.operator.JoinTable;
-import io.cutline.plan.physical.DynamicFilterCosts;
 import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ScanSpec;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,11 +34,12 @@ final class DynamicFilterChoice {
     private static final double NEARLY_ALL = 0.8;
 
     private final Pipeline.Scan scan;
+    private final KeySet.Receivers receivers;
     private final Engine.DynamicFilterMode travel;
     private final ToDoubleFunction<ScanSpec> matches;
     private final ToDoubleFunction<Column> distinct;
     private final Map<KeyFilter, Vector> offered = new LinkedHashMap<>();
-    private final Map<KeyFilter, SentKeys.Filter> built = new HashMap<>();
+    private final Map<KeyFilter, BloomFilter> built = new HashMap<>();
 
     /**
      * @param matches estimates a scan's rows from a sample
@@ -46,11 +47,13 @@ final class DynamicFilterChoice {
      */
     DynamicFilterChoice(
             Pipeline.Scan scan,
+            KeySet.Receivers receivers,
             IntFunction<BuildSide> tables,
             Engine.DynamicFilterMode travel,
             ToDoubleFunction<ScanSpec> matches,
             ToDoubleFunction<Column> distinct) {
         this.scan = scan;
+        this.receivers = receivers;
         this.travel = travel;
         this.matches = matches;
         this.distinct = distinct;
@@ -90,7 +93,7 @@ final class DynamicFilterChoice {
                 unsent.add(key.table());
             }
         }
-        SentKeys sent = new SentKeys(new LinkedHashMap<>(), new LinkedHashMap<>(), unsent, new HashSet<>());
+        SentKeys sent = new SentKeys(new ArrayList<>(), new ArrayList<>(), unsent);
         boolean batched = !mayBatch;
         for (KeyFilter key : shortestFirst()) {
             Vector values = offered.get(key);
@@ -100,13 +103,10 @@ final class DynamicFilterChoice {
             if ((unsent.contains(key.table()) && !beatsFilter)
                     || (overCap && batched)
                     || values.sizeInBytes() > mostBytes) {
-                sent.filters().put(key, filterOf(key));
+                sent.addFilter(key, values.size(), filterOf(key));
             } else {
-                sent.lists().put(key, values.size());
+                sent.sets().add(listOf(key));
                 batched |= overCap;
-                if (KeyNumbers.canNumber(values)) {
-                    sent.numbered().add(key);
-                }
             }
         }
         return sent;
@@ -143,27 +143,26 @@ final class DynamicFilterChoice {
         if (travel != Engine.DynamicFilterMode.AUTO) {
             return travel == Engine.DynamicFilterMode.FILTER;
         }
-        // Numbers take fewer bytes than a filter, and a shard can look them up.
-        if (KeyNumbers.canNumber(offered.get(key))) {
-            return false;
-        }
         double affordableRows =
-                DynamicFilterCosts.rowsToBreakEven(scan, key, offered.get(key).size());
+                listOf(key).rowsToBreakEven(scan.spec().columns().get(key.column()), receivers);
         return affordableRows > 0 && (!joinedOnWorkers || rowsPassing(key) < affordableRows);
     }
 
     private double rowsPassing(KeyFilter key) {
-        var bloomPredicate =
-                new ScanSpec.BloomPredicate(key.column(), filterOf(key).bits());
+        var bloomPredicate = new ScanSpec.BloomPredicate(key.column(), filterOf(key));
         return matches.applyAsDouble(scan.spec().withBloomPredicates(List.of(bloomPredicate)));
     }
 
-    private SentKeys.Filter filterOf(KeyFilter key) {
+    private KeySet.Listed listOf(KeyFilter key) {
+        return KeySet.Listed.of(key, offered.get(key).type(), offered.get(key).size());
+    }
+
+    private BloomFilter filterOf(KeyFilter key) {
         return built.computeIfAbsent(key, _ -> {
             Vector values = offered.get(key);
             BloomFilter bits = new BloomFilter(values.size());
             bits.addAll(values);
-            return new SentKeys.Filter(values.size(), bits);
+            return bits;
         });
     }
 

@@ -2,7 +2,6 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.exec.exchange.Branching;
-import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.exec.spill.Spill;
 import io.cutline.exec.task.ScanRequest;
 

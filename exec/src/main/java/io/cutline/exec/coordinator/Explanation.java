@@ -8,31 +8,37 @@ import io.cutline.exec.Engine;
 import io.cutline.exec.task.Traffic;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.plan.algebra.Lists;
-import io.cutline.plan.physical.DynamicFilterCosts;
 import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.StageSplit;
 import io.cutline.plan.physical.TopNPushdown;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The lines of EXPLAIN: a stage for each table, in an order in which they can run, and then the answer. */
 final class Explanation {
+    /** Of those that tried a bound, or ran a stage again. */
+    private static final int MOST_OTHER_SCANS = 8;
+
     private final PhysicalPlan physicalPlan;
     private final Engine.Query query;
-    private final NumberedKeys numbering;
+    private final Scans scans;
     private final Optional<List<ScanReport>> reports;
     private final List<List<String>> tableColumns = new ArrayList<>();
     private final Lines lines = new Lines();
+    private final Set<ScanReport> shown = new HashSet<>();
 
     /** @param reports of the scans that ran, for EXPLAIN ANALYZE */
-    Explanation(
-            PhysicalPlan physicalPlan, Engine.Query query, NumberedKeys numbering, Optional<List<ScanReport>> reports) {
-        this.numbering = numbering;
+    Explanation(PhysicalPlan physicalPlan, Engine.Query query, Scans scans, Optional<List<ScanReport>> reports) {
+        this.scans = scans;
         this.physicalPlan = physicalPlan;
         this.query = query;
         this.reports = reports;
@@ -46,6 +52,14 @@ final class Explanation {
         }
         lines.add("Answer:");
         pipeline(physicalPlan.answer(), "  ");
+        reports.orElse(List.of()).stream()
+                .filter(report -> !report.declined && !shown.contains(report))
+                .limit(MOST_OTHER_SCANS)
+                .toList()
+                .forEach(report -> {
+                    lines.add("Another scan of " + report.scan.index() + ":");
+                    actual(report, "");
+                });
     }
 
     List<String> lines() {
@@ -60,7 +74,7 @@ final class Explanation {
                 split = reportOf(scan)
                         .map(report -> report.split)
                         .orElseGet(() -> StageSplit.of(pipeline.steps(), _ -> true, _ -> false));
-                yield scan(scan, split, indent);
+                yield scan(pipeline, scan, split, indent);
             }
             case Pipeline.Values values -> {
                 lines.add(indent + "Values (" + values.rows().rows() + " rows)");
@@ -107,8 +121,10 @@ final class Explanation {
         List<String> names = tableColumns.get(table);
         boolean wider = reader.source() instanceof Pipeline.Scan scan
                 && reportOf(scan).stream()
-                        .flatMap(report -> report.joined.stream())
-                        .anyMatch(joined -> joined.table() == table && joined.width() > names.size());
+                        .flatMap(report -> report.keys.stream())
+                        .anyMatch(set -> set instanceof KeySet.Numbered joined
+                                && joined.table() == table
+                                && joined.width() > names.size());
         return wider ? Lists.concat(names, List.of("number")) : names;
     }
 
@@ -133,7 +149,7 @@ final class Explanation {
         return pipeline(candidates.whole(), indent + "    ");
     }
 
-    private List<String> scan(Pipeline.Scan scan, StageSplit split, String indent) {
+    private List<String> scan(Pipeline pipeline, Pipeline.Scan scan, StageSplit split, String indent) {
         IndexSettings settings = query.indices().get(scan.index()).settings();
         List<String> names = scan.spec().columns().stream()
                 .map(column -> scan.index() + "." + column.name())
@@ -166,7 +182,7 @@ final class Explanation {
                     key.table() + 1,
                     reportOf(scan)
                             .map(report -> travel(report, key, settings.maxTermsCount()))
-                            .orElseGet(() -> expectedTravel(scan, split, key, settings.maxTermsCount()))));
+                            .orElseGet(() -> expectedTravel(pipeline, scan, split, key, settings.maxTermsCount()))));
         }
         if (reports.isPresent()) {
             reportOf(scan)
@@ -178,17 +194,23 @@ final class Explanation {
     }
 
     /** The choice itself waits until the keys are known, and a sample has shown how many rows they match. */
-    private String expectedTravel(Pipeline.Scan scan, StageSplit split, KeyFilter key, int cap) {
+    private String expectedTravel(Pipeline pipeline, Pipeline.Scan scan, StageSplit split, KeyFilter key, int cap) {
         double keys = physicalPlan.tables().get(key.table()).expectedRows();
-        double rows = DynamicFilterCosts.rowsToBreakEven(scan, key, keys);
+        Column column = scan.spec().columns().get(key.column());
+        double rows =
+                KeySet.Listed.of(key, column.type(), (long) keys).rowsToBreakEven(column, scans.receiversOf(scan));
         String exact = format("in exact batches of at most %,d", cap);
         String filter = "in a filter, rechecked at the join";
         String way = switch (query.dynamicFilterMode()) {
             case EXACT -> exact;
             case FILTER -> filter;
             case AUTO -> {
-                if (numbering.of(key.table()).isPresent()) {
-                    yield exact + ", as numbers";
+                // The choice may take a sample, which a query that has ended cannot.
+                if (reports.isEmpty()
+                        && scans.numbered(physicalPlan, pipeline)
+                                .filter(join -> join.numbers(key.table()))
+                                .isPresent()) {
+                    yield "as numbers, or while there is no join index " + exact;
                 }
                 if (rows <= 0) {
                     yield exact;
@@ -202,24 +224,16 @@ final class Explanation {
     }
 
     private static String travel(ScanReport sent, KeyFilter key, int cap) {
-        for (ScanReport.Joined joined : sent.joined) {
-            if (joined.table() == key.table()) {
-                return format("keys=%,d as numbers in %,d bytes, by a join index", joined.keys(), joined.bytes());
-            }
-        }
-        ScanReport.FilterSize filter = sent.filters.get(key);
-        if (filter != null) {
-            return format("keys=%,d in a filter of %,d bytes, rechecked at the join", filter.keys(), filter.bytes());
-        }
-        Integer count = sent.lists.get(key);
-        return count == null
-                ? "not sent, but checked at the join"
-                : format(
-                        "keys=%,d in exact batches=%,d%s",
-                        count, Math.ceilDiv(count, cap), sent.numbered.contains(key) ? ", as numbers" : "");
+        return sent.keys.stream()
+                .filter(set ->
+                        set instanceof KeySet.Listed list ? list.filter().equals(key) : set.table() == key.table())
+                .min(Comparator.comparing(set -> !(set instanceof KeySet.Listed)))
+                .map(set -> set.describe(cap))
+                .orElse("not sent, but checked at the join");
     }
 
     private void actual(ScanReport report, String indent) {
+        shown.add(report);
         Traffic traffic = report.traffic();
         lines.add(format(
                 "%s  Actual: time=%.1f ms, documents visited=%,d, rows returned=%,d, bytes sent=%,d, bytes received=%,d",

@@ -6,10 +6,8 @@ import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Exchange;
 import io.cutline.exec.exchange.RemoteWork;
 import io.cutline.exec.exchange.RemoteWork.Answer;
-import io.cutline.exec.keys.KeyField;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.Context;
-import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Traffic;
 import io.cutline.net.state.GroupInfo;
@@ -19,7 +17,6 @@ import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.ShardCursor;
-import io.cutline.plan.physical.Step;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -95,18 +92,10 @@ final class JoinTasks {
 
         @Override
         public CompletableFuture<JoinTask.Reply> send(String node, List<ShardCursor> cursors) {
-            var task = new JoinTask(query, from(cursors), mostBytes, numbering());
+            var task = new JoinTask(query, from(cursors), mostBytes);
             var call = coordinator.host().transport().call(node, JoinTask.RUN, task, TIMEOUT);
             call.thenAccept(reply -> reply.pages().ifPresent(_ -> stragglers.answered(name)));
-            var translated = call.thenCompose(reply -> reply.translated(node, coordinator.translator()));
-            translated.whenComplete((_, _) -> call.cancel(false));
-            return translated;
-        }
-
-        private Optional<KeyField> numbering() {
-            return join.partial().answer().steps().getLast() instanceof Step.Aggregate && !join.isResumable()
-                    ? numberingOf(join)
-                    : Optional.empty();
+            return call;
         }
 
         @Override
@@ -149,20 +138,10 @@ final class JoinTasks {
                 .filter(_ -> mayDivide);
     }
 
-    /** Resumable tasks send filters, which cost by the other side's documents. The whole join can send numbers, which cost by the key. */
+    /** Resumable tasks send filters, which cost by the other side's documents. The whole join can send a list, which costs by the key. */
     private boolean isBetterWhole(PartitionedJoin join) {
         return join.isResumable()
-                && join.input().estimate().map(Estimate::documents).orElse(0.0) > DOCUMENTS_PER_KEY * join.rows()
-                && numberingOf(join).isPresent();
-    }
-
-    private Optional<KeyField> numberingOf(PartitionedJoin join) {
-        if (join.table() == PartitionedJoin.INPUT) {
-            return Optional.empty();
-        }
-        return new NumberedKeys(join.partial(), query, coordinator.settings().numbering(), coordinator.self())
-                .of(join.table())
-                .map(NumberedRows.Wanted::field);
+                && join.input().estimate().map(Estimate::documents).orElse(0.0) > DOCUMENTS_PER_KEY * join.rows();
     }
 
     long rowsEach() {
@@ -252,8 +231,8 @@ final class JoinTasks {
         task.exchange.close();
         Traffic traffic = task.exchange.traffic();
         long retries = Math.max(traffic.retries(), task.assignment.movedChunks);
-        coordinator.retries().increment((double) retries);
-        coordinator.hedges().increment((double) traffic.hedges());
+        coordinator.counters().retries().increment((double) retries);
+        coordinator.counters().hedges().increment((double) traffic.hedges());
         stats = stats.plus(new Execution.Stats(0, Map.of(), 0, 0, retries, traffic.hedges()));
     }
 
@@ -263,7 +242,7 @@ final class JoinTasks {
                 Memory decoded = context.memory().part()) {
             held.add(reply.bytes());
             for (int i = 0; i < pages.size() && sink.wanted(); i++) {
-                Scans.feed(pages.get(i), _ -> {}, batch -> context.emit(batch, sink), decoded);
+                Pages.feed(pages.get(i), _ -> {}, batch -> context.emit(batch, sink), decoded);
             }
         }
     }

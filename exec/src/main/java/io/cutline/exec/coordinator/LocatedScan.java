@@ -8,6 +8,7 @@ import io.cutline.exec.task.ByNumbers;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.join.Origin;
@@ -83,7 +84,7 @@ record LocatedScan(
                 scan.withKeys(Lists.filter(scan.keys(), other -> !other.equals(key))),
                 new ByNumbers.Fetch(origin.key(), sets, true),
                 pipeline,
-                List.of(new ScanReport.Joined(key.table(), 0, values.size(), bytes)),
+                List.of(new KeySet.Located(key.table(), values.size(), bytes)),
                 context);
     }
 }

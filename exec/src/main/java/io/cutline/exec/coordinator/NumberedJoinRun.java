@@ -8,7 +8,9 @@ import io.cutline.exec.operator.HashBuilder;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.task.ByNumbers;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.BuildKey;
+import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.NumberedSide;
 import io.cutline.plan.physical.PhysicalPlan;
@@ -207,14 +209,14 @@ final class NumberedJoinRun {
         }
 
         @Override
-        public ScanReport report(StageSplit split, SentKeys keys) {
-            List<ScanReport.Joined> sent = new ArrayList<>();
+        public ScanReport report(StageSplit split, List<KeySet> keys) {
+            List<KeySet> sent = new ArrayList<>();
             for (IndexJoin each : joins) {
                 NumberedSide side = sides.get(sent.size());
                 long bytes =
                         each.sets().stream().mapToLong(NumberSet::sizeInBytes).sum();
                 int width = join.existence().isPresent() ? 0 : side.types().size();
-                sent.add(new ScanReport.Joined(side.table(), width, each.size(), bytes));
+                sent.add(new KeySet.Numbered(side.table(), width, each.size(), bytes));
             }
             StageSplit shown = join.existence().isEmpty()
                     ? split
@@ -223,7 +225,8 @@ final class NumberedJoinRun {
                             pipeline.steps().stream()
                                     .dropWhile(step -> !(step instanceof Step.Probe))
                                     .toList());
-            return numbered.remember(new ScanReport((Pipeline.Scan) pipeline.source(), shown, keys, sent));
+            return numbered.remember(
+                    new ScanReport((Pipeline.Scan) pipeline.source(), shown, Lists.concat(keys, sent)));
         }
 
         @Override

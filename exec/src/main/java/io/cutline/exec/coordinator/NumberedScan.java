@@ -3,6 +3,7 @@ package io.cutline.exec.coordinator;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.task.ByNumbers;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.StageSplit;
 import io.cutline.plan.physical.Step;
 import java.util.List;
@@ -12,7 +13,7 @@ interface NumberedScan {
     ByNumbers asked();
 
     /** A report on the scan of the plan that it stands for. */
-    ScanReport report(StageSplit split, SentKeys keys);
+    ScanReport report(StageSplit split, List<KeySet> keys);
 
     /** Takes what a page has beside its rows. It may throw, to end the scan. */
     void take(ScanReply.Rows page);

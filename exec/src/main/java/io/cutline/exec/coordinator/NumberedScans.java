@@ -4,6 +4,8 @@ import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.task.ByNumbers;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.StageSplit;
 import io.cutline.shard.numbering.Selection;
@@ -35,9 +37,12 @@ final class NumberedScans {
     <T> Optional<T> attempt(Context outer, Function<Context, T> work) {
         Context context = outer.part();
         try (Memory _ = context.memory()) {
-            return Optional.of(work.apply(context));
+            T result = work.apply(context);
+            scans.coordinator().counters().byNumbers().increment();
+            return Optional.of(result);
         } catch (Declined e) {
             reports.forEach(ScanReport::decline);
+            scans.coordinator().counters().declined().increment();
             scans.note("A join went by its keys and not by numbers, since " + e.getMessage());
             return Optional.empty();
         }
@@ -53,8 +58,7 @@ final class NumberedScans {
      *
      * @param shown the pipeline of the plan that the scan stands for
      */
-    Members select(
-            Pipeline.Scan origin, ByNumbers asked, Pipeline shown, List<ScanReport.Joined> sent, Context context) {
+    Members select(Pipeline.Scan origin, ByNumbers asked, Pipeline shown, List<KeySet> sent, Context context) {
         List<Selection> selections = new ArrayList<>();
         Memory held = context.memory().part();
         NumberedScan reader = new NumberedScan() {
@@ -64,9 +68,11 @@ final class NumberedScans {
             }
 
             @Override
-            public ScanReport report(StageSplit split, SentKeys keys) {
+            public ScanReport report(StageSplit split, List<KeySet> keys) {
                 return remember(new ScanReport(
-                        (Pipeline.Scan) shown.source(), new StageSplit(List.of(), shown.steps()), keys, sent));
+                        (Pipeline.Scan) shown.source(),
+                        new StageSplit(List.of(), shown.steps()),
+                        Lists.concat(keys, sent)));
             }
 
             @Override

@@ -134,7 +134,7 @@ final class PipelineRunner {
 
     /** Gives the sink all the pipeline's rows from a join index, finishes it and says so. Or else it gives it nothing. */
     private boolean answersByNumbers(Pipeline pipeline, Optional<TopGroups> top, Sink out) {
-        Optional<NumberedJoin> join = numbered(pipeline);
+        Optional<NumberedJoin> join = scans.numbered(physicalPlan, pipeline);
         if (join.isEmpty()) {
             return false;
         }
@@ -145,7 +145,7 @@ final class PipelineRunner {
         if (large.isPresent()) {
             return answersInParts(large.get(), out);
         }
-        Optional<Boolean> proved = top.flatMap(groups -> numbered(groups.untilSorted())
+        Optional<Boolean> proved = top.flatMap(groups -> scans.numbered(physicalPlan, groups.untilSorted())
                         .map(sorted -> groups.answer(runOf(sorted, groups.untilSorted()), scans, context, out)))
                 .orElse(Optional.of(false));
         if (proved.isEmpty() || !(proved.get() || runOf(join.get(), pipeline).answer(context, out))) {
@@ -175,10 +175,6 @@ final class PipelineRunner {
         }
         merge.finish();
         return true;
-    }
-
-    private Optional<NumberedJoin> numbered(Pipeline pipeline) {
-        return scans.mayNumber() ? NumberedJoin.of(physicalPlan, pipeline, scans) : Optional.empty();
     }
 
     private NumberedJoinRun runOf(NumberedJoin join, Pipeline pipeline) {
@@ -345,7 +341,7 @@ final class PipelineRunner {
             HashBuilder hashBuilder = new HashBuilder(table.types(), table.keys(), context, table.concise());
             hashBuilder.reportTo(rows -> observer.observe(number, rows, false));
             try {
-                run(table.pipeline(), scans.readerOf(physicalPlan, number), hashBuilder);
+                run(table.pipeline(), new Scans.Reader(table.expectedRows(), Optional.empty()), hashBuilder);
             } catch (RuntimeException e) {
                 hashBuilder.close();
                 throw e;

@@ -16,8 +16,6 @@ import io.cutline.exec.admission.ColdStart;
 import io.cutline.exec.admission.Permit;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.exchange.Relay;
-import io.cutline.exec.keys.KeyNumbering;
-import io.cutline.exec.keys.Translator;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
 import io.cutline.net.health.PeerHealth;
@@ -37,7 +35,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.function.Supplier;
 
 /** A node's join engine: the coordinator of its own queries, and a worker for every node's. */
@@ -76,16 +73,8 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
         Supplier<Memory> accounts = () -> memory.forQuery(settings.spill().aboveBytes(), settings.queryMemoryBytes());
         SpillFolder spillFolder = new SpillFolder(host.spillFolder());
-        Translator translator = new Translator(
-                host.transport(),
-                host.scheduler(),
-                host.store().dictionaries(),
-                cpu.executor(Priority.NORMAL),
-                settings.numbering() == KeyNumbering.RANDOM ? Optional.of(new Random()) : Optional.empty());
-        translator.serve();
-        translator.report(meters);
-        Worker worker = new Worker(
-                host.shards(), host.store(), translator, host.scheduler(), accounts, cpu, settings.pageBytes());
+
+        Worker worker = new Worker(host.shards(), host.store(), host.scheduler(), accounts, cpu, settings.pageBytes());
         worker.serve(host.transport());
         admission = new Admission(
                 host.transport().self(), settings.cores(), host.scheduler(), cpu::delay, ColdStart.ofFreshNode());
@@ -96,7 +85,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                                 .filter(node -> node.up() && node.traits().coordinates())
                                 .count()));
         var exchanges = new ExchangeManager(
-                host.health(), host.scheduler(), host.catalog(), settings.branching(), translator, admission::heard);
+                host.health(), host.scheduler(), host.catalog(), settings.branching(), admission::heard);
         Questions questions = new Questions(host.transport(), exchanges, memory);
         Locator locator = new Locator(host.transport(), host.store().joinIndices(), questions);
         locator.serve(cpu.executor(Priority.NORMAL));
@@ -106,7 +95,6 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 exchanges,
                 locator,
                 worker,
-                translator,
                 new SampleCache(pool.child(MemoryUse.PLANS)),
                 new IdleCursors(pool.child(MemoryUse.QUERIES), host.scheduler()),
                 () -> Permit.forQuery(admission, memory, settings.nodeMemoryBytes()),
@@ -114,9 +102,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 cpu,
                 accounts,
                 spillFolder,
-                meters.counter("cutline.query.restarts"),
-                meters.counter("cutline.scan.retries"),
-                meters.counter("cutline.scan.hedges"));
+                new Coordinator.Counters(meters));
         Relay relay = new Relay(
                 coordinator.exchanges(), worker::start, cpu.executor(Priority.NORMAL), accounts, settings.pageBytes());
         relay.serve();
@@ -169,8 +155,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
             Scans scans = new Scans(coordinator, query, control, memory, false, Optional.empty());
             PhysicalPlan physicalPlan = scans.plan(query.plan(), unknown -> unknown);
             List<String> lines = new ArrayList<>(Subqueries.forecast(query, scans));
-            lines.addAll(
-                    new Explanation(physicalPlan, query, scans.numberedKeys(physicalPlan), Optional.empty()).lines());
+            lines.addAll(new Explanation(physicalPlan, query, scans, Optional.empty()).lines());
             lines.addAll(new JoinTasks(coordinator, query, control, () -> {}, true).forecast(physicalPlan));
             return lines;
         }

@@ -98,7 +98,7 @@ final class QueryRun extends BufferedExecution {
     }
 
     private void startOver() {
-        coordinator.restarts().increment();
+        coordinator.counters().restarts().increment();
         attempt = new Attempt(attempt.stats());
         place.markBig();
         queue();
@@ -220,8 +220,7 @@ final class QueryRun extends BufferedExecution {
         private void explain(Subqueries subqueries, PhysicalPlan plan) {
             analysis = () -> Stream.of(
                             subqueries.analysis(),
-                            new Explanation(plan, query, scans.numberedKeys(plan), Optional.of(scans.reports()))
-                                    .lines(),
+                            new Explanation(plan, query, scans, Optional.of(scans.reports())).lines(),
                             scans.notes(),
                             tasks.analysis())
                     .flatMap(List::stream)

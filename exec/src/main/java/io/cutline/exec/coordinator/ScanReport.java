@@ -2,30 +2,18 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.exec.task.Traffic;
-import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.StageSplit;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** What one scan of a query did. The query's thread writes it, and any thread may read it. It outlives the scan's charge, so it keeps no keys. */
 final class ScanReport {
-    record FilterSize(int keys, long bytes) {}
-
-    /** A table that went as numbers, and how many columns it then had. */
-    record Joined(int table, int width, long keys, long bytes) {}
-
     final Pipeline.Scan scan;
     final StageSplit split;
-    final Map<KeyFilter, Integer> lists;
-    final Map<KeyFilter, FilterSize> filters = new HashMap<>();
-    final Set<KeyFilter> numbered;
-    final List<Joined> joined;
-    final long keysSent;
+    final List<KeySet> keys;
     /** Whether a node declined it, so that another scan took its place. */
     volatile boolean declined;
 
@@ -34,16 +22,14 @@ final class ScanReport {
     private final long startNanos = System.nanoTime();
     private volatile long endNanos = startNanos;
 
-    ScanReport(Pipeline.Scan scan, StageSplit split, SentKeys keys, List<Joined> joined) {
-        this.joined = joined;
+    ScanReport(Pipeline.Scan scan, StageSplit split, List<KeySet> keys) {
         this.scan = scan;
         this.split = split;
-        lists = keys.lists();
-        numbered = keys.numbered();
-        keys.filters()
-                .forEach((key, filter) -> filters.put(
-                        key, new FilterSize(filter.keys(), filter.bits().sizeInBytes())));
-        keysSent = keys.total() + joined.stream().mapToLong(Joined::keys).sum();
+        this.keys = keys;
+    }
+
+    long keysSent() {
+        return declined ? 0 : keys.stream().mapToLong(KeySet::size).sum();
     }
 
     /** A scan has a new exchange each time that it goes on after a pause. */

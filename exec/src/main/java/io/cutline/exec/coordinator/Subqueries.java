@@ -42,10 +42,7 @@ final class Subqueries {
         List<Plan> plans = plansOf(query.plan());
         for (int number = 0; number < plans.size(); number++) {
             PhysicalPlan physicalPlan = scans.plan(plans.get(number), unknown -> unknown);
-            addLines(
-                    lines,
-                    number,
-                    new Explanation(physicalPlan, query, scans.numberedKeys(physicalPlan), Optional.empty()));
+            addLines(lines, number, new Explanation(physicalPlan, query, scans, Optional.empty()));
         }
         return lines.toList();
     }
@@ -90,10 +87,8 @@ final class Subqueries {
 
     List<String> analysis() {
         Lines lines = new Lines();
-        strategies.forEach((number, physicalPlan) -> addLines(
-                lines,
-                number,
-                new Explanation(physicalPlan, query, scans.numberedKeys(physicalPlan), Optional.of(scans.reports()))));
+        strategies.forEach((number, physicalPlan) ->
+                addLines(lines, number, new Explanation(physicalPlan, query, scans, Optional.of(scans.reports()))));
         return lines.toList();
     }
 

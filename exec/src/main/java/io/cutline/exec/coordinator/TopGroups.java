@@ -66,6 +66,8 @@ final class TopGroups {
     private final List<Expr> inputs;
 
     private final AggregateCall call;
+    /** Bounds that have failed by numbers would fail by keys too. */
+    private boolean tried;
 
     /** @param others the highest bound of any key that is not among them, if the table has it once */
     private record Candidates(Batch keys, double others) {}
@@ -173,7 +175,7 @@ final class TopGroups {
 
     /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */
     boolean answer(Scans scans, Context outer, Sink out) {
-        if (!(outer.tables().apply(probe.table()) instanceof JoinTable table) || !table.mayMatch()) {
+        if (tried || !(outer.tables().apply(probe.table()) instanceof JoinTable table) || !table.mayMatch()) {
             return false;
         }
         Context context = outer.part();
@@ -229,13 +231,14 @@ final class TopGroups {
         });
     }
 
-    /** The pipeline up to its sort. */
+    /** The pipeline up to its sort, with a scan of its own, since reports know scans by identity. */
     Pipeline untilSorted() {
-        return new Pipeline(scan, pipeline.steps().subList(0, sortAt + 1));
+        return new Pipeline(scan.withKeys(scan.keys()), pipeline.steps().subList(0, sortAt + 1));
     }
 
     private boolean finishIfProved(
             Batch rows, double bound, int joined, int keys, Scans scans, Context outer, Sink out) {
+        tried = true;
         boolean proved = rows.rows() == sort.keep()
                 && isAbove(rows.column(sort.keys().getFirst().column()).get(rows.rows() - 1), bound);
         scans.note(String.format(
@@ -307,7 +310,6 @@ final class TopGroups {
 
     /** As a scan of its own, since reports know scans by identity. */
     private void run(Scans scans, List<Step> steps, Context context, Sink out) {
-        var own = new Pipeline.Scan(scan.index(), scan.spec(), scan.keys(), scan.estimate(), scan.extent());
-        scans.run(own, List.of(), steps, context, Scans.Reader.PLAIN, out);
+        scans.run(scan.withKeys(scan.keys()), List.of(), steps, context, Scans.Reader.PLAIN, out);
     }
 }

@@ -119,8 +119,7 @@ final class TopNPushdownRun {
                     attempt.bloomFiltered() ? bloomPredicates : List.of(),
                     stepsOf(attempt),
                     context,
-                    new Scans.Reader(
-                            Optional.empty(), 0, bound.map(value -> new Expr.Literal(value.type(), value.get(0)))),
+                    new Scans.Reader(0, bound.map(value -> new Expr.Literal(value.type(), value.get(0)))),
                     best);
             return join(attempt, best, bound, out);
         }

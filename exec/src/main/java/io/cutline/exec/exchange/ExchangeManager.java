@@ -8,9 +8,6 @@ import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
-import io.cutline.exec.keys.Translator;
-import io.cutline.exec.task.KeyLists;
-import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -33,7 +30,7 @@ public final class ExchangeManager {
     final Scheduler scheduler;
     final Catalog catalog;
     final PeerHealth health;
-    final Translator translator;
+
     final RetryBudget budget;
     /** How long tasks have lately waited for a core, whichever node they went to. */
     final RunningMedian usualWait = new RunningMedian();
@@ -50,11 +47,10 @@ public final class ExchangeManager {
             Scheduler scheduler,
             Catalog catalog,
             Branching branching,
-            Translator translator,
             BiConsumer<String, QueueDelay> queueDelays) {
         this.queueDelays = queueDelays;
         this.health = health;
-        this.translator = translator;
+
         transport = health.transport();
         this.scheduler = scheduler;
         this.catalog = catalog;
@@ -77,18 +73,17 @@ public final class ExchangeManager {
             IndexInfo index,
             List<ShardCursor> cursors,
             Packed fragment,
-            KeyLists keys,
-            Optional<NumberedRows.Wanted> numbering,
+
             boolean ordered,
             int shape,
             List<Step> merge,
             Optional<Limit> memoryLimit) {
         boolean isLarge() {
-            return fragment.isLarge() || keys.isLarge();
+            return fragment.isLarge();
         }
 
         long bytes() {
-            return fragment.size() + KeyLists.bytesOf(keys.toSend());
+            return fragment.size();
         }
     }
 

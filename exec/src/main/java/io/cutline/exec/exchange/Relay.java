@@ -6,8 +6,6 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.exec.task.FragmentCache;
-import io.cutline.exec.task.KeyList;
-import io.cutline.exec.task.KeyLists;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -40,8 +38,7 @@ public final class Relay {
 
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
 
-    private record Held(Packed fragment, KeyLists keys, FragmentHolders fragmentHolders, Memory memory)
-            implements FragmentCache.Held {
+    private record Held(Packed fragment, FragmentHolders fragmentHolders, Memory memory) implements FragmentCache.Held {
         @Override
         public void drop() {
             memory.close();
@@ -69,14 +66,13 @@ public final class Relay {
         this.accounts = accounts;
         this.pageBytes = pageBytes;
         kept = new FragmentCache<>(
-                (request, keys) -> hold(request, keys, accounts.get().within(request.memoryLimit())),
-                exchanges.scheduler::nanoTime);
+                request -> hold(request, accounts.get().within(request.memoryLimit())), exchanges.scheduler::nanoTime);
     }
 
     public void serve() {
         Transport transport = exchanges.transport;
-        transport.serve(SCAN, this::receive);
-        transport.serve(BULK_SCAN, this::receive);
+        transport.serve(SCAN, (_, request) -> start(request));
+        transport.serve(BULK_SCAN, (_, request) -> start(request));
         transport.serve(RELEASE, (_, scan) -> {
             kept.release(scan);
             return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
@@ -88,45 +84,18 @@ public final class Relay {
         return kept.size();
     }
 
-    private Held hold(ScanRequest request, KeyLists keys, Memory memory) {
+    private Held hold(ScanRequest request, Memory memory) {
         Packed fragment = request.fragment().orElseThrow();
-        memory.add(fragment.size() + keys.sizeInBytes());
-        return new Held(fragment, keys, new FragmentHolders(exchanges.transport, request.scan()), memory);
+        memory.add(fragment.size());
+        return new Held(fragment, new FragmentHolders(exchanges.transport, request.scan()), memory);
     }
 
-    /** It translates the keys though it may not need them, so that it can spell them for the nodes below. */
-    private CompletableFuture<ScanReply> receive(String from, Request request) {
-        List<KeyList> lists = request.scan.keys();
-        CompletableFuture<ScanReply> reply = new CompletableFuture<>();
-        Memory arriving = accounts.get().within(request.scan.memoryLimit());
-        exchanges
-                .translator
-                .soon(KeyLists.bytesOf(lists), () -> KeyLists.receive(lists, from, exchanges.translator, arriving))
-                .whenComplete((_, _) -> arriving.close())
-                .thenCompose(keys -> {
-                    if (keys.isEmpty() || reply.isDone()) {
-                        return CompletableFuture.<ScanReply>completedFuture(new ScanReply.Untranslated());
-                    }
-                    CompletableFuture<ScanReply> page = start(request, keys.get());
-                    reply.whenComplete((_, _) -> page.cancel(false));
-                    return page;
-                })
-                .whenComplete((answer, failure) -> {
-                    if (failure == null) {
-                        reply.complete(answer);
-                    } else {
-                        reply.completeExceptionally(CutlineException.of(failure));
-                    }
-                });
-        return reply;
-    }
-
-    private CompletableFuture<ScanReply> start(Request request, KeyLists keys) {
+    private CompletableFuture<ScanReply> start(Request request) {
         try {
             IndexInfo index = exchanges
                     .current(request.index, request.uuid)
                     .orElseThrow(() -> ErrorCode.UNAVAILABLE.error("the relay does not know index ", request.index));
-            return kept.enter(request.scan, keys)
+            return kept.enter(request.scan)
                     .map(entry -> answer(request, index, entry))
                     .orElseGet(() -> CompletableFuture.completedFuture(new ScanReply.Forgotten()));
         } catch (CutlineException e) {
@@ -142,8 +111,6 @@ public final class Relay {
                 index,
                 scan.cursors(),
                 held.fragment,
-                held.keys,
-                scan.numbering(),
                 scan.ordered(),
                 request.shape,
                 request.merge,
@@ -152,7 +119,7 @@ public final class Relay {
         var stage = new ScanStage(exchanges, job, local, held.fragmentHolders, Optional.of(scan));
         Exchange<Packed> exchange = new Exchange<>(exchanges, stage, memory);
         var page = new RelayedPage(exchange, stage, exchanges.scheduler, memory, scan.pageBytes(pageBytes));
-        CompletableFuture<ScanReply> reply = page.make(request.merge, scan.numbering(), merging);
+        CompletableFuture<ScanReply> reply = page.make(request.merge, merging);
         reply.whenComplete((answer, _) -> {
             boolean moreToCome = answer != null && (!exchange.unread().isEmpty() || job.isLarge());
             // Closing adds the requests that it abandons to the holders, which leaving may release.

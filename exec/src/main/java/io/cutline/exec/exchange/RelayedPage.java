@@ -11,7 +11,6 @@ import io.cutline.core.wire.Codec;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
-import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.plan.physical.ShardCursor;
@@ -52,23 +51,19 @@ final class RelayedPage {
         startNanos = clock.nanoTime();
     }
 
-    CompletableFuture<ScanReply> make(List<Step> merge, Optional<NumberedRows.Wanted> numbering, Executor merging) {
+    CompletableFuture<ScanReply> make(List<Step> merge, Executor merging) {
         gather(() -> {
             long tookNanos = clock.nanoTime() - startNanos;
             merging.execute(() -> orFail(() ->
-                    reply.complete(answer(Effort.under(this::checkpoint, () -> merged(merge)), numbering, tookNanos))));
+                    reply.complete(answer(Effort.under(this::checkpoint, () -> merged(merge)), tookNanos))));
         });
         return reply;
     }
 
-    private ScanReply.Relayed answer(List<Batch> batches, Optional<NumberedRows.Wanted> numbering, long tookNanos) {
-        var numbered = numbering.flatMap(wanted -> NumberedRows.of(batches, wanted, false, memory));
-        Packed rows = numbered.map(some -> Packed.of(Codec.of(NumberedRows.class), some))
-                .orElseGet(() ->
-                        Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(batches, selections, declined)));
+    private ScanReply.Relayed answer(List<Batch> batches, long tookNanos) {
+        Packed rows = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(batches, selections, declined));
         var work = new ScanReply.Work(exchange.traffic().docsVisited(), tookNanos, tookNanos, stage.queueDelay());
-        var page =
-                new ScanReply.Page(rows, numbered.isPresent(), exchange.unread(), List.of(), stage.isOrdered(), work);
+        var page = new ScanReply.Page(rows, exchange.unread(), List.of(), stage.isOrdered(), work);
         return new ScanReply.Relayed(page, exchange.hasGivenUp(), exchange.traffic());
     }
 

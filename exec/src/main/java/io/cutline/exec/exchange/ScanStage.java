@@ -7,9 +7,6 @@ import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.admission.QueueDelays;
-import io.cutline.exec.task.KeyList;
-import io.cutline.exec.task.KeyLists;
-import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -19,12 +16,10 @@ import io.cutline.net.health.Peer;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -70,12 +65,6 @@ final class ScanStage implements Stage<Packed> {
     private Duration timeout = FIRST_TIMEOUT;
     private boolean shadowed;
 
-    /** The nodes that could not translate the job's keys. */
-    private final Set<String> needingText = new HashSet<>();
-
-    /** Empty once this node could not translate a page. */
-    private Optional<NumberedRows.Wanted> numbering;
-
     private volatile boolean ordered;
 
     ScanStage(
@@ -93,7 +82,7 @@ final class ScanStage implements Stage<Packed> {
         index = job.index();
         latency = exchanges.latency(job.shape());
         above.ifPresent(request -> timeout = Duration.ofMillis(request.timeoutMillis()));
-        numbering = job.numbering();
+
         ordered = job.ordered() || job.cursors().stream().anyMatch(cursor -> cursor.afterSeqNo() >= 0);
     }
 
@@ -165,8 +154,6 @@ final class ScanStage implements Stage<Packed> {
         var request = new ScanRequest(
                 job.id(),
                 fragment,
-                fragment.isPresent() ? keysFor(holder) : List.of(),
-                numbering,
                 cursors,
                 ordered,
                 timeout.toMillis(),
@@ -179,15 +166,6 @@ final class ScanStage implements Stage<Packed> {
             fragmentHolders.add(holder);
         }
         return new Scan(holder, splits.getFirst().nodes(), request);
-    }
-
-    private List<KeyList> keysFor(FragmentHolders.Holder holder) {
-        if (!holder.relay() && holder.node().equals(exchanges.transport.self())) {
-            return job.keys().toKeepHere();
-        }
-        return needingText.contains(holder.node())
-                ? job.keys().toSendAsText()
-                : job.keys().toSend();
     }
 
     /** Rows that a relay cannot merge must fit its own page together. Others are tried whole, as an overflow is dear. */
@@ -237,37 +215,16 @@ final class ScanStage implements Stage<Packed> {
         private final long sentNanos = exchanges.scheduler.nanoTime();
         private final CompletableFuture<ScanReply> reply;
 
-        /** The rows of the reply, as this node can read them. It ends after the reply, or fails as that does. */
-        private final CompletableFuture<Optional<Packed>> rows;
-
         Scan(FragmentHolders.Holder to, List<String> replicas, ScanRequest request) {
             this.to = to;
             this.replicas = replicas;
             this.request = request;
             reply = call(to, request);
-            rows = reply.thenCompose(this::rowsOf);
-            rows.whenComplete((_, _) -> reply.cancel(false));
-        }
-
-        private CompletableFuture<Optional<Packed>> rowsOf(ScanReply answer) {
-            return switch (answer) {
-                case ScanReply.Relayed relayed -> rowsOf(relayed.page());
-                case ScanReply.Page page
-                when page.numbered() ->
-                    exchanges.translator.soon(
-                            page.rows().size(),
-                            () -> page.rows()
-                                    .unpack(NumberedRows.class)
-                                    .translate(request.numbering().orElseThrow(), to.node(), exchanges.translator));
-                case ScanReply.Page page -> CompletableFuture.completedFuture(Optional.of(page.rows()));
-                case ScanReply.Forgotten _, ScanReply.Untranslated _ ->
-                    CompletableFuture.completedFuture(Optional.empty());
-            };
         }
 
         @Override
         public CompletableFuture<?> reply() {
-            return rows;
+            return reply;
         }
 
         @Override
@@ -277,11 +234,6 @@ final class ScanStage implements Stage<Packed> {
                 case ScanReply.Relayed relayed -> outcome(relayed.page(), relayed.givenUp());
                 case ScanReply.Forgotten _ -> {
                     fragmentHolders.remove(to);
-                    yield new Resend<>();
-                }
-                case ScanReply.Untranslated _ -> {
-                    fragmentHolders.remove(to);
-                    needingText.add(to.node());
                     yield new Resend<>();
                 }
             };
@@ -295,12 +247,7 @@ final class ScanStage implements Stage<Packed> {
             if (!page.remaining().isEmpty()) {
                 fragmentHolders.add(to);
             }
-            if (rows.resultNow().isEmpty()) {
-                numbering = Optional.empty();
-                return new Resend<>();
-            }
-            Packed read = rows.resultNow().get();
-            return new Page<>(read, read.size(), page.remaining(), page.refusals(), givenUp);
+            return new Page<>(page.rows(), page.rows().size(), page.remaining(), page.refusals(), givenUp);
         }
 
         @Override
@@ -359,7 +306,7 @@ final class ScanStage implements Stage<Packed> {
 
         @Override
         public long bytesSent() {
-            return request.fragment().map(Packed::size).orElse(0) + KeyLists.bytesOf(request.keys());
+            return request.fragment().map(Packed::size).orElse(0);
         }
 
         @Override

@@ -91,8 +91,6 @@ final class ShadowTraffic {
                 var request = new ScanRequest(
                         job.id(),
                         Optional.of(job.fragment()),
-                        job.keys().toSend(),
-                        Optional.empty(),
                         cursors,
                         false,
                         TIMEOUT.toMillis(),

@@ -12,9 +12,7 @@ import io.cutline.core.wire.BitPacking;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireOut;
-import io.cutline.exec.keys.KeyNumbers;
 import io.cutline.plan.physical.BuildKey;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -75,9 +73,6 @@ public final class JoinTable extends InMemoryTable {
 
     private static final int WIDE_BYTES = 4096;
 
-    /** A key that travels as a number is nearly always joined by place, and gets no hash index. */
-    private static final long BYTES_PER_NUMBERED_ROW = 16;
-
     /** For the chains, and an index of one key. */
     private static final long BYTES_PER_ROW = 48;
 
@@ -106,16 +101,12 @@ public final class JoinTable extends InMemoryTable {
         Batch keyRows = Batches.columns(rows, keyColumns);
         long bytes = sizeInBytes(rows, keys.size());
         context.memory().set(bytes);
-        CodedText coded = codedKey(keyRows);
         int[] next = new int[rows.rows()];
         Arrays.fill(next, -1);
         if (keys.size() == 1 && rises(keyRows.column(0))) {
             return new JoinTable(new Chains(rows, keyColumns, Batches.range(0, rows.rows()), next), bytes, null);
         }
-        if (coded != null && CodeChains.suits(coded)) {
-            int[] first = CodeChains.chain(coded, keys.getFirst().nullsMatch(), next, context.checkpoint());
-            return new JoinTable(new Chains(rows, keyColumns, first, next), bytes, null);
-        }
+
         KeyIndex index = new KeyIndex(Batches.types(comparable(keyRows.slice(0, 0))), rows.rows());
         int[] first = new int[rows.rows()];
         int keyCount = 0;
@@ -252,40 +243,6 @@ public final class JoinTable extends InMemoryTable {
         return distinctKeys;
     }
 
-    /** Its one key column, if that can travel as numbers. */
-    public Optional<Vector> numberedKeys() {
-        return hasSingleKey() ? Optional.of(keyColumn(0)).filter(KeyNumbers::canNumber) : Optional.empty();
-    }
-
-    /** Good only for sending, when its one key column travels apart. */
-    public JoinTable withoutKeyColumn() {
-        List<Vector> columns = new ArrayList<>(rows().columns());
-        columns.remove((int) chains.keys().getFirst());
-        return withColumns(columns, 0);
-    }
-
-    /**
-     * Undoes {@link #withoutKeyColumn}. The keys go no further, so it forgets their origins.
-     *
-     * @param probed whether rows will be looked up in it by key, and not only by place
-     */
-    public JoinTable withKeyColumn(Vector keys, boolean probed) {
-        CodedText coded = ObjectVector.codesOf(keys);
-        List<Vector> columns = new ArrayList<>(rows().columns());
-        columns.add(
-                chains.keys().getFirst(),
-                coded == null ? keys : new ObjectVector(new CodedText(coded.dictionary(), coded.codes())));
-        return withColumns(
-                columns, rows().sizeInBytes() + (probed ? BYTES_PER_ROW : BYTES_PER_NUMBERED_ROW) * keys.size());
-    }
-
-    private JoinTable withColumns(List<Vector> columns, long newBytes) {
-        return new JoinTable(
-                new Chains(new Batch(rows().rows(), columns), chains.keys(), chains.first(), chains.next()),
-                newBytes,
-                null);
-    }
-
     /** The rows whose key another table has too, and perhaps those whose key is repeated. Both tables have one key column. */
     public Batch rowsWith(JoinTable keys, boolean orRepeated) {
         int[] matches = keys.firstMatches(keyRows());
@@ -316,8 +273,7 @@ public final class JoinTable extends InMemoryTable {
     }
 
     static long sizeInBytes(Batch rows, int keys) {
-        boolean numbered = keys <= 1 && rows.columns().stream().anyMatch(KeyNumbers::canNumber);
-        long perRow = numbered ? BYTES_PER_NUMBERED_ROW : BYTES_PER_ROW + BYTES_PER_FURTHER_KEY * Math.max(0, keys - 1);
+        long perRow = BYTES_PER_ROW + BYTES_PER_FURTHER_KEY * Math.max(0, keys - 1);
         return rows.sizeInBytes() + perRow * rows.rows();
     }
 

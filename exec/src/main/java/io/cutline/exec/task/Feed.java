@@ -8,7 +8,7 @@ import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.shard.Scanner;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Takes a scan's rows into some steps, until those want no more or hold a page's worth. For one thread. */
 final class Feed implements Scanner.Rows, Scanner.Pages {
@@ -28,7 +28,7 @@ final class Feed implements Scanner.Rows, Scanner.Pages {
     long throughSeqNo;
 
     /** @param steps starts them, given where their rows go */
-    Feed(OpenFragment fragment, Context context, Memory reading, long pageBytes, Function<RowCollector, Sink> steps) {
+    Feed(OpenFragment fragment, Context context, Memory reading, long pageBytes, UnaryOperator<Sink> steps) {
         this.fragment = fragment;
         this.reading = reading;
         this.context = context;

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * A scan of one index, and the steps that its rows pass through before they leave the worker.
  *
  * @param scan without term lists, which the worker makes from {@code keys}
- * @param tables those that {@code keys} and {@code steps} name. One whose keys travel in a {@link KeyList} lacks that column
+ * @param tables those that {@code keys} and {@code steps} name.
  * @param conciseTables more tables that {@code steps} name
  * @param late one of {@code keys}, for whose column the scan gives places, as {@link LateKey} describes
  * @param bound if its last step sorts, rows that come after this by the first key may be left out
@@ -53,10 +53,6 @@ public record Fragment(
                 Optional.empty(),
                 Map.of(),
                 Optional.empty());
-    }
-
-    public Fragment withTables(Map<Integer, JoinTable> others) {
-        return new Fragment(goal, target, scan, keys, others, steps, late, bound, conciseTables, numbers);
     }
 
     InMemoryTable table(int number) {
@@ -104,11 +100,6 @@ public record Fragment(
         return steps.stream()
                 .allMatch(step ->
                         step instanceof Step.Filter || step instanceof Step.Project || step instanceof Step.Probe);
-    }
-
-    boolean probesByKey(int table) {
-        return steps.stream()
-                .anyMatch(step -> step instanceof Step.Probe probe && probe.table() == table && !probe.byPlace());
     }
 
     /** Equal for fragments that differ only in their constants and have about as many keys, and so cost about the same. */

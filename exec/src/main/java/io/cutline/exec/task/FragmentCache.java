@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** What the scans in progress hold on this node, also between pages, so that a key set reaches the node once. */
@@ -19,19 +19,19 @@ public final class FragmentCache<T extends FragmentCache.Held> {
     }
 
     private final Map<UUID, Entry> entries = new HashMap<>();
-    private final BiFunction<ScanRequest, KeyLists, T> holder;
+    private final Function<ScanRequest, T> holder;
     private final LongSupplier clock;
 
-    /** @param holder takes a scan's first request, which has the fragment, and its keys */
-    public FragmentCache(BiFunction<ScanRequest, KeyLists, T> holder, LongSupplier clock) {
+    /** @param holder takes a scan's first request, which has the fragment */
+    public FragmentCache(Function<ScanRequest, T> holder, LongSupplier clock) {
         this.holder = holder;
         this.clock = clock;
     }
 
     /** Empty if the request has no fragment and none is kept. Otherwise the caller must {@link Entry#leave}. */
-    public synchronized Optional<Entry> enter(ScanRequest request, KeyLists keys) {
+    public synchronized Optional<Entry> enter(ScanRequest request) {
         if (request.fragment().isPresent()) {
-            entries.computeIfAbsent(request.scan(), id -> new Entry(id, holder.apply(request, keys)));
+            entries.computeIfAbsent(request.scan(), id -> new Entry(id, holder.apply(request)));
         }
         Optional<Entry> entry = Optional.ofNullable(entries.get(request.scan()));
         entry.ifPresent(found -> found.users++);

@@ -7,13 +7,13 @@ import io.cutline.shard.ShardStore;
 /** A fragment that has reached a worker. The first request to need it decodes it. */
 final class HeldFragment implements FragmentCache.Held {
     private final Packed packed;
-    private final KeyLists keys;
+
     private final Memory memory;
     private final ShardStore store;
     private OpenFragment open;
 
-    HeldFragment(Packed packed, KeyLists keys, Memory memory, ShardStore store) {
-        this.keys = keys;
+    HeldFragment(Packed packed, Memory memory, ShardStore store) {
+
         this.packed = packed;
         this.memory = memory;
         this.store = store;
@@ -21,13 +21,13 @@ final class HeldFragment implements FragmentCache.Held {
 
     synchronized OpenFragment open() {
         if (open == null) {
-            open = CpuScheduler.keepingCore(() -> new OpenFragment(packed, keys, memory, store));
+            open = CpuScheduler.keepingCore(() -> new OpenFragment(packed, memory, store));
         }
         return open;
     }
 
     boolean isLarge() {
-        return packed.isLarge() || keys.isLarge();
+        return packed.isLarge();
     }
 
     @Override

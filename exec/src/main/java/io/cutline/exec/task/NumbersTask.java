@@ -69,7 +69,7 @@ abstract sealed class NumbersTask permits SelectTask, IndexJoinTask {
                     : Packed.of(Codec.of(ScanReply.Rows.class), rows, memory);
             boolean overflowed = outcome.bytes > pageBytes && !outcome.rest.isEmpty();
             return new ScanReply.Page(
-                    packed, false, remaining, refusals, overflowed, stopwatch.work(outcome.docsVisited, cpu.delay()));
+                    packed, remaining, refusals, overflowed, stopwatch.work(outcome.docsVisited, cpu.delay()));
         }
     }
 

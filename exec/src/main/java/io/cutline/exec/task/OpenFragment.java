@@ -49,12 +49,11 @@ final class OpenFragment {
     private JoinScanner joinScanner;
     private final PlaceRanges ranges = new PlaceRanges();
 
-    OpenFragment(Packed packed, KeyLists lists, Memory memory, ShardStore store) {
+    OpenFragment(Packed packed, Memory memory, ShardStore store) {
         // Decoded strings take several times their encoding, and the charge must come before they do.
         memory.set(4L * packed.size());
-        fragment = lists.complete(packed.unpack(Fragment.class));
+        fragment = packed.unpack(Fragment.class);
         memory.set(packed.size()
-                + lists.sizeInBytes()
                 + fragment.allTables().mapToLong(InMemoryTable::sizeInBytes).sum());
         this.memory = memory;
         this.store = store;

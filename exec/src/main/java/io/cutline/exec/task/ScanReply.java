@@ -14,19 +14,13 @@ public sealed interface ScanReply {
     /**
      * Exactly the result for what lies between the request's cursors and {@code remaining}.
      *
-     * @param rows a {@link Rows}, or if {@code numbered} a {@link NumberedRows}
+     * @param rows a {@link Rows}
      * @param remaining has no cursor for a shard that is finished, and an unchanged one for a shard that is refused. If
      *     it is not empty, the worker keeps the fragment
      * @param overflowed whether the result is too large to read out of order
      */
     @Tag(0)
-    record Page(
-            Packed rows,
-            boolean numbered,
-            List<ShardCursor> remaining,
-            List<Refusal> refusals,
-            boolean overflowed,
-            Work work)
+    record Page(Packed rows, List<ShardCursor> remaining, List<Refusal> refusals, boolean overflowed, Work work)
             implements ScanReply {}
 
     /** The request left out a fragment that the worker no longer has. */
@@ -40,10 +34,6 @@ public sealed interface ScanReply {
      */
     @Tag(2)
     record Relayed(Page page, boolean givenUp, Traffic below) implements ScanReply {}
-
-    /** The request's keys came as numbers that the node could not translate. It has kept nothing. */
-    @Tag(3)
-    record Untranslated() implements ScanReply {}
 
     /**
      * @param selections what a scan for numbers gives in place of batches

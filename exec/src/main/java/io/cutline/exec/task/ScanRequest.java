@@ -13,8 +13,6 @@ import java.util.UUID;
  *
  * @param scan names the fragment for as long as its scan lasts
  * @param fragment left out once the worker has said that it keeps it
- * @param keys come and go with the fragment
- * @param numbering present if the reader would like a column of the rows as numbers
  * @param ordered whether to read in order of sequence number, which is slower but can stop anywhere
  * @param timeoutMillis after this long nobody is waiting
  * @param pageShare how many times smaller than usual the page should be, since a relay gathers several
@@ -25,8 +23,7 @@ import java.util.UUID;
 public record ScanRequest(
         UUID scan,
         Optional<Packed> fragment,
-        List<KeyList> keys,
-        Optional<NumberedRows.Wanted> numbering,
+
         List<ShardCursor> cursors,
         boolean ordered,
         long timeoutMillis,
@@ -39,11 +36,7 @@ public record ScanRequest(
 
     /** The size of those of its parts that are large. */
     long largeBytes() {
-        long bytes = fragment.filter(Packed::isLarge).map(Packed::size).orElse(0);
-        for (KeyList list : keys) {
-            bytes += list.keys().isLarge() ? list.keys().size() : 0;
-        }
-        return bytes;
+        return fragment.filter(Packed::isLarge).map(Packed::size).orElse(0);
     }
 
     /** How large a page to make, on a node whose pages are usually this large. */

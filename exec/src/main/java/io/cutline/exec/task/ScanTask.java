@@ -119,21 +119,13 @@ final class ScanTask {
             List<ShardCursor> remaining = new ArrayList<>(readers.unopened());
             deferred.forEach(shard -> remaining.add(shard.cursor()));
             waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
-            var numbered = request.numbering().flatMap(wanted -> NumberedRows.of(rows, wanted, true, memory));
-            Object page = numbered.isPresent() ? numbered.get() : new ScanReply.Rows(rows);
+            var page = new ScanReply.Rows(rows);
             // An unordered page can far overshoot its size, and waits in less memory when it is encoded.
             Packed packed = staysHere && (request.ordered() || rowBytes <= pageBytes)
                     ? Packed.staying(page, rowBytes)
-                    : numbered.map(some -> Packed.of(Codec.of(NumberedRows.class), some, memory))
-                            .orElseGet(
-                                    () -> Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(rows), memory));
+                    : Packed.of(Codec.of(ScanReply.Rows.class), page, memory);
             return Optional.of(new ScanReply.Page(
-                    packed,
-                    numbered.isPresent(),
-                    remaining,
-                    readers.refusals(),
-                    overflowed,
-                    stopwatch.work(docsVisited, cpu.delay())));
+                    packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited, cpu.delay())));
         }
     }
 
@@ -142,10 +134,7 @@ final class ScanTask {
      * themselves will hardly have more in common. Nor do key batches, which have keys of their own.
      */
     private void mergeSlices() {
-        if (slicesRead < 2
-                || !fragment.endsInAggregate()
-                || fragment.batchCount() > 1
-                || request.numbering().isPresent()) {
+        if (slicesRead < 2 || !fragment.endsInAggregate() || fragment.batchCount() > 1) {
             return;
         }
         long groups = rows.stream().mapToLong(Batch::rows).sum();
@@ -172,7 +161,7 @@ final class ScanTask {
                 .map(cursor -> new ScanReply.Refusal(cursor.shard(), ScanReply.Reason.COLD))
                 .toList();
         Packed none = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(List.of()), memory);
-        return new ScanReply.Page(none, false, request.cursors(), refusals, false, stopwatch.work(0, cpu.delay()));
+        return new ScanReply.Page(none, request.cursors(), refusals, false, stopwatch.work(0, cpu.delay()));
     }
 
     /**
@@ -264,7 +253,7 @@ final class ScanTask {
     private boolean read(ShardBatch slice, boolean inOrder) {
         Context context = new Context(memory.part(), this::checkpoint, fragment.fragment()::table, Optional.empty());
         checkpoint();
-        ShardBatch.Outcome outcome = slice.run(fragment, context, request, inOrder, pageBytes);
+        ShardBatch.Outcome outcome = slice.run(fragment, context, inOrder, pageBytes);
         if (ordered && !inOrder && outcome.overflowed()) {
             context.memory().close();
             addVisits(outcome);

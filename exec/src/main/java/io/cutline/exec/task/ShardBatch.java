@@ -115,24 +115,14 @@ record ShardBatch(List<Readers.Position> shards) {
     }
 
     /** Leaves the context's memory charged for the rows. */
-    Outcome run(OpenFragment fragment, Context context, ScanRequest request, boolean ordered, long pageBytes) {
+    Outcome run(OpenFragment fragment, Context context, boolean ordered, long pageBytes) {
         Scanner scanner = fragment.scanner(batch());
         if (fragment.fragment().goal() == Fragment.Goal.SAMPLE) {
             return new Outcome(List.of(sample(scanner).toRow()), List.of(), 0, false);
         }
 
         try (Memory reading = fragment.memory().part()) {
-            Feed feed = new Feed(
-                    fragment,
-                    context,
-                    reading,
-                    pageBytes,
-                    out -> fragment.open(
-                            batch(),
-                            context,
-                            request.numbering()
-                                    .map(wanted -> wanted.originatingHere(out))
-                                    .orElse(out)));
+            Feed feed = new Feed(fragment, context, reading, pageBytes, out -> fragment.open(batch(), context, out));
             return ordered ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
         }
     }

@@ -10,7 +10,6 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
-import io.cutline.exec.keys.Translator;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardStore;
@@ -32,7 +31,7 @@ public final class Worker implements AutoCloseable {
 
     private final SharedReaders sharedReaders;
     private final ShardStore store;
-    private final Translator translator;
+
     private final FragmentCache<HeldFragment> fragments;
     private final Supplier<Memory> accounts;
     private final CpuScheduler cpu;
@@ -43,27 +42,26 @@ public final class Worker implements AutoCloseable {
     public Worker(
             LocalShards shards,
             ShardStore store,
-            Translator translator,
             Scheduler scheduler,
             Supplier<Memory> accounts,
             CpuScheduler cpu,
             long pageBytes) {
         this.sharedReaders = new SharedReaders(shards);
         this.store = store;
-        this.translator = translator;
+
         this.accounts = accounts;
         this.cpu = cpu;
         this.pageBytes = pageBytes;
         fragments = new FragmentCache<>(
-                (request, keys) -> new HeldFragment(request.fragment().orElseThrow(), keys, accountFor(request), store),
+                request -> new HeldFragment(request.fragment().orElseThrow(), accountFor(request), store),
                 scheduler::nanoTime);
         scheduler.repeat(SWEEP_PAUSE, fragments::dropUnused);
         scheduler.repeat(SWEEP_PAUSE, sharedReaders::dropAll);
     }
 
     public void serve(Transport transport) {
-        transport.serve(WorkerCalls.SCAN, (from, request) -> start(request, Optional.of(from)));
-        transport.serve(WorkerCalls.BULK_SCAN, (from, request) -> start(request, Optional.of(from)));
+        transport.serve(WorkerCalls.SCAN, (_, request) -> start(request, false));
+        transport.serve(WorkerCalls.BULK_SCAN, (_, request) -> start(request, false));
         transport.serve(WorkerCalls.RELEASE, (_, scan) -> {
             fragments.release(scan);
             return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
@@ -94,26 +92,25 @@ public final class Worker implements AutoCloseable {
 
     /** Answers on the caller's thread, which is that of a query of this node. */
     public void answerHere(ScanRequest request, CompletableFuture<ScanReply> reply, BooleanSupplier cancelled) {
-        answer(request, System.nanoTime(), Optional.empty(), reply, () -> reply.isDone() || cancelled.getAsBoolean());
+        answer(request, System.nanoTime(), true, reply, () -> reply.isDone() || cancelled.getAsBoolean());
     }
 
     /** Answers this node, in a task of its own. The page is not encoded. */
     public CompletableFuture<ScanReply> start(ScanRequest request) {
-        return start(request, Optional.empty());
+        return start(request, true);
     }
 
-    /** @param from empty for this node */
-    private CompletableFuture<ScanReply> start(ScanRequest request, Optional<String> from) {
+    private CompletableFuture<ScanReply> start(ScanRequest request, boolean staysHere) {
         CompletableFuture<ScanReply> reply = new CompletableFuture<>();
         long arrivedNanos = System.nanoTime();
         Memory queued = accounts.get();
-        if (from.isPresent() && request.largeBytes() > 0 && !queued.tryKeep(request.largeBytes())) {
+        if (!staysHere && request.largeBytes() > 0 && !queued.tryKeep(request.largeBytes())) {
             return CompletableFuture.failedFuture(
                     ErrorCode.OVERLOADED.error("too many large scans wait at this node; try again shortly"));
         }
         cpu.start(new Task(request.priority()), () -> {
             queued.close();
-            answer(request, arrivedNanos, from, reply, reply::isDone);
+            answer(request, arrivedNanos, staysHere, reply, reply::isDone);
         });
         return reply;
     }
@@ -121,7 +118,7 @@ public final class Worker implements AutoCloseable {
     private void answer(
             ScanRequest request,
             long arrivedNanos,
-            Optional<String> from,
+            boolean staysHere,
             CompletableFuture<ScanReply> reply,
             BooleanSupplier abandoned) {
         Stopwatch stopwatch = Stopwatch.since(arrivedNanos);
@@ -130,16 +127,12 @@ public final class Worker implements AutoCloseable {
         running.incrementAndGet();
         try {
             ScanTask.checkpoint(unwanted);
-            Optional<KeyLists> keys = receiveKeys(request, from.orElseGet(translator::self));
-            if (keys.isEmpty()) {
-                reply.complete(new ScanReply.Untranslated());
-                return;
-            }
+
             reply.complete(fragments
-                    .enter(request, keys.get())
+                    .enter(request)
                     .<ScanReply>map(entry -> Effort.under(
                             () -> ScanTask.checkpoint(unwanted),
-                            () -> page(request, stopwatch, from.isEmpty(), entry, unwanted)))
+                            () -> page(request, stopwatch, staysHere, entry, unwanted)))
                     .orElseGet(ScanReply.Forgotten::new));
         } catch (RuntimeException | Error e) {
             CutlineException failure = CutlineException.of(e);
@@ -149,13 +142,6 @@ public final class Worker implements AutoCloseable {
             reply.completeExceptionally(failure);
         } finally {
             running.decrementAndGet();
-        }
-    }
-
-    /** From then on the fragment that takes them is charged. */
-    private Optional<KeyLists> receiveKeys(ScanRequest request, String from) {
-        try (Memory arriving = accountFor(request)) {
-            return CpuScheduler.await(KeyLists.receive(request.keys(), from, translator, arriving));
         }
     }
 

@@ -11,7 +11,6 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
-import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ProjectionMode;
 import java.io.IOException;

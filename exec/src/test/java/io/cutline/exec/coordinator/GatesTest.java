@@ -11,7 +11,6 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
 import io.cutline.exec.Execution;
-import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.io.IOException;

@@ -16,7 +16,6 @@ import io.cutline.exec.Engine.DynamicFilterMode;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
 import io.cutline.exec.exchange.Relay;
-import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.plan.logical.Plan;

@@ -7,7 +7,6 @@ import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
-import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ProjectionMode;
@@ -124,7 +123,7 @@ public class RandomPlansTest {
         }
     }
 
-    /** Half way, the shards gain keys that no node has translated. Lost replies include those that spell numbers. */
+    /** Half way, the shards gain keys that no worker has learnt. Lost replies include those that spell numbers. */
     @ParameterizedTest(
             name =
                     "numbers {0}, projections {1}, cap {2}, pages of {3} bytes, {4}% of replies lost, shares of {5} rows, fan-out {6}")
@@ -132,8 +131,8 @@ public class RandomPlansTest {
         "ON, ON, 65000, 8000000, 0, 1000, 0",
         "ON, OFF, 2, 3000, 5, 20, 0",
         "ON, RANDOM, 8, 6000, 5, 1000, 2",
-        "RANDOM, RANDOM, 8, 6000, 5, 20, 2",
-        "RANDOM, ON, 65000, 8000000, 0, 1000, 0",
+        "ON, RANDOM, 8, 6000, 5, 20, 2",
+        "ON, RANDOM, 65000, 8000000, 0, 1000, 0",
         "OFF, ON, 8, 6000, 0, 1000, 0"
     })
     void plansGiveTheSameRowsWhetherKeysTravelAsNumbersOrAsText(
@@ -161,9 +160,14 @@ public class RandomPlansTest {
                 }
                 Plan plan = i % 2 == 0 ? random.aroundShrunkJoins(1 + i % 3) : random.whole(1 + i / 2 % 4);
                 Engine engine = cluster.engine(random.any(TestCluster.NODES));
-                check(engine, cluster.query(plan, cut), reference, "-Dseed=" + SEED + ", plan " + i);
+                check(
+                        engine,
+                        cluster.query(i % 3 == 0 ? random.narrowJoins(1 + i % 2) : plan, cut),
+                        reference,
+                        "-Dseed=" + SEED + ", plan " + i);
             }
-            assertThat(cluster.count("cutline.keys.translated") > PLANS).isEqualTo(numbering != KeyNumbering.OFF);
+            assertThat(cluster.count("cutline.joins.by_numbers") > PLANS / 40)
+                    .isEqualTo(numbering != KeyNumbering.OFF && projections != ProjectionMode.OFF);
             cluster.awaitIdle();
         }
     }
@@ -210,7 +214,7 @@ public class RandomPlansTest {
     @CsvSource({
         "ON, ON, 65000, 8000000, 0, 0",
         "ON, OFF, 8, 3000, 5, 2",
-        "RANDOM, RANDOM, 8, 6000, 5, 2",
+        "ON, RANDOM, 8, 6000, 5, 2",
         "OFF, ON, 8, 6000, 0, 0"
     })
     void starJoinsGiveTheRowsOfTheReference(
@@ -236,7 +240,9 @@ public class RandomPlansTest {
                 analyses.add(check(engine, cluster.query(random.star(), cut), reference, name));
             }
             assertThat(analyses.stream()
-                            .anyMatch(text -> text.contains("concise") && text.contains("On workers: inner join")))
+                            .anyMatch(text -> text.contains(
+                                            projections == ProjectionMode.OFF ? "concise" : "joined by a join index")
+                                    && text.contains("On workers: inner join")))
                     .isEqualTo(numbering != KeyNumbering.OFF);
             assertThat(analyses.stream().anyMatch(text -> text.contains("Task 2 of 2 of big")))
                     .isEqualTo(fanOut > 0);

@@ -4,15 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.exec.task.Traffic;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ScanReportTest {
     @Test
     void aScanThatHasEndedNoLongerRefersToItsExchange() {
-        ScanReport report = new ScanReport(null, null, new SentKeys(Map.of(), Map.of(), Set.of(), Set.of()), List.of());
+        ScanReport report = new ScanReport(null, null, List.of());
         AtomicInteger asked = new AtomicInteger();
         report.follow(() -> {
             asked.incrementAndGet();

@@ -45,7 +45,7 @@ class StarJoinTest {
 
     @Test
     void factsAreAggregatedByKeyBeforeTheyMeetATableThatIsTooLargeToSend() throws IOException {
-        try (TestCluster cluster = new TestCluster(folder, new EngineSettings(1 << 20, 512 << 20, 2, 64 << 10))) {
+        try (TestCluster cluster = new TestCluster(folder, new EngineSettings(2 << 20, 512 << 20, 2, 64 << 10))) {
             load(cluster, "facts", 10_000, n -> List.of("k" + n % 50, (long) n));
             load(cluster, "first", 7000, n -> List.of("k" + n, (long) n % 2));
             Plan joined = Plans.join(Plan.Join.Kind.INNER, all("facts"), all("first"));

@@ -298,8 +298,7 @@ public class TestCluster implements AutoCloseable {
     /** A counter's sum over the nodes. */
     public long count(String name) {
         return nodes.values().stream()
-                .mapToLong(
-                        node -> (long) node.meters().get(name).functionCounter().count())
+                .mapToLong(node -> (long) node.meters().get(name).counter().count())
                 .sum();
     }
 

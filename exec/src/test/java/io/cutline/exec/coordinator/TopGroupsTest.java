@@ -11,8 +11,8 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
-import io.cutline.exec.keys.KeyNumbering;
 import io.cutline.plan.logical.Plan;
+import io.cutline.shard.ProjectionMode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -48,15 +48,20 @@ class TopGroupsTest {
         TIED
     }
 
-    @ParameterizedTest(name = "{0}, cap {1}, pages of {2} bytes, fan-out {3}")
+    @ParameterizedTest(name = "{0}, cap {1}, pages of {2} bytes, fan-out {3}, join indices {4}")
     @CsvSource({
-        "SKEWED, 65000, 8000000, 0",
-        "SKEWED, 40, 2000, 2",
-        "SIGNED, 40, 8000000, 0",
-        "WITH_NULLS, 60, 8000000, 2",
-        "TIED, 40, 8000000, 0"
+        "SKEWED, 65000, 8000000, 0, OFF",
+        "SKEWED, 40, 2000, 2, AUTO",
+        "SIGNED, 40, 8000000, 0, OFF",
+        "WITH_NULLS, 60, 8000000, 2, OFF",
+        "TIED, 40, 8000000, 0, OFF",
+        "SKEWED, 40, 2000, 2, RANDOM",
+        "SIGNED, 40, 8000000, 0, ON",
+        "WITH_NULLS, 60, 8000000, 2, ON",
+        "TIED, 40, 8000000, 0, ON"
     })
-    void theFirstGroupsAreExact(Amounts amounts, int cap, long pageBytes, int fanOut) throws IOException {
+    void theFirstGroupsAreExact(Amounts amounts, int cap, long pageBytes, int fanOut, ProjectionMode indices)
+            throws IOException {
         Random random = new Random(SEED);
         // The suppliers beyond the first SUPPLIERS repeat a key, so that its orders count twice.
         List<List<Object>> suppliers = IntStream.range(0, SUPPLIERS + 20)
@@ -72,7 +77,7 @@ class TopGroupsTest {
                 .with(fanOut == 0 ? Branching.FLAT : new Branching(1, fanOut));
         int proved = 0;
         int unproved = 0;
-        try (TestCluster cluster = new TestCluster(folder, settings)) {
+        try (TestCluster cluster = new TestCluster(folder, settings, indices)) {
             for (var index : data.entrySet()) {
                 cluster.create(index.getKey(), Plans.MAPPING, 3, cap);
                 cluster.load(index.getKey(), index.getValue());

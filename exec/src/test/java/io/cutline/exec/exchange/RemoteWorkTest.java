@@ -34,13 +34,8 @@ class RemoteWorkTest {
     void start() {
         SimNode sender = sim.start("sender");
         health = new PeerHealth(sender, sender);
-        exchanges = new ExchangeManager(
-                health,
-                sender,
-                new SimulatedScans(0).catalog,
-                Branching.FLAT,
-                SimulatedScans.translator(sender),
-                (_, _) -> {});
+        exchanges = new ExchangeManager(health, sender, new SimulatedScans(0).catalog, Branching.FLAT, (_, _) -> {});
+
         for (String name : NODES) {
             SimNode node = sim.start(name);
             var _ = new PeerHealth(node, node);

@@ -11,13 +11,9 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.Memory;
-import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
-import io.cutline.core.settings.NodeSettings;
 import io.cutline.core.wire.Codec;
-import io.cutline.exec.keys.Translator;
-import io.cutline.exec.task.KeyLists;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -30,7 +26,6 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.plan.physical.ShardCursor;
-import io.cutline.shard.column.ColumnCache;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
@@ -109,7 +104,6 @@ final class SimulatedScans {
     private final Map<String, ExchangeManager.LocalWorker> localWorkers = new HashMap<>();
     private final long relayPageBytes;
     private int started;
-    private Optional<SimulatedKeys> keys = Optional.empty();
 
     SimulatedScans(long seed) {
         this(seed, Branching.FLAT);
@@ -135,23 +129,6 @@ final class SimulatedScans {
         startExchanges(sim.start("coordinator"));
     }
 
-    /** Its rows have keys, which travel as numbers. */
-    static SimulatedScans withKeys(long seed, Branching branching, boolean drops) {
-        SimulatedScans scans = new SimulatedScans(seed, branching);
-        scans.keys = Optional.of(new SimulatedKeys(scans.sim.random(), drops));
-        for (String worker : WORKERS) {
-            scans.node(worker).crash();
-            scans.startWorker(worker);
-        }
-        scans.node("coordinator").crash();
-        scans.startExchanges(scans.sim.start("coordinator"));
-        return scans;
-    }
-
-    SimulatedKeys keys() {
-        return keys.orElseThrow();
-    }
-
     /** From now on workers hold these groups, and refuse the shards of any other. */
     void place(List<GroupInfo> groups) {
         int shards = groups.stream().mapToInt(GroupInfo::shardCount).sum();
@@ -171,16 +148,10 @@ final class SimulatedScans {
     }
 
     private ExchangeManager startExchanges(SimNode node) {
-        Translator translator = keys.map(known -> known.start(node)).orElseGet(() -> translator(node));
-        var exchanges =
-                new ExchangeManager(new PeerHealth(node, node), node, catalog, branching, translator, (_, _) -> {});
+
+        var exchanges = new ExchangeManager(new PeerHealth(node, node), node, catalog, branching, (_, _) -> {});
         dispatchers.put(node.self(), exchanges);
         return exchanges;
-    }
-
-    static Translator translator(SimNode node) {
-        return new Translator(
-                node, node, new ColumnCache(MemoryPool.of(NodeSettings.inForce())), node, Optional.empty());
     }
 
     static List<String> members(int group) {
@@ -196,7 +167,7 @@ final class SimulatedScans {
     void startWorker(String name) {
         SimNode node = sim.start(name);
         Set<UUID> kept = new HashSet<>();
-        Transport.Handler<ScanRequest, ScanReply> scanner = (_, request) -> {
+        Transport.Handler<ScanRequest, ScanReply> handler = (_, request) -> {
             requestsByNode.merge(name, 1, Integer::sum);
             CompletableFuture<ScanReply> reply = new CompletableFuture<>();
             if (requestsToLose > 0) {
@@ -218,14 +189,7 @@ final class SimulatedScans {
                     () -> reply.complete(forgotten ? new ScanReply.Forgotten() : page(name, request, wait)));
             return reply;
         };
-        Transport.Handler<ScanRequest, ScanReply> handler = keys.isEmpty()
-                ? scanner
-                : (from, request) -> keys().receive(request, from, dispatchers.get(name).translator)
-                        .thenCompose(read -> read
-                                ? scanner.handle(from, request)
-                                : CompletableFuture.completedFuture(new ScanReply.Untranslated()))
-                        .thenApply(reply ->
-                                reply instanceof ScanReply.Page page ? keys().withKeys(name, request, page) : reply);
+
         node.serve(WorkerCalls.SCAN, handler);
         node.serve(WorkerCalls.BULK_SCAN, handler);
         node.serve(WorkerCalls.RELEASE, (_, _) -> CompletableFuture.completedFuture(Rpc.Empty.INSTANCE));
@@ -287,7 +251,6 @@ final class SimulatedScans {
         Packed packed = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(List.of(batch)));
         return new ScanReply.Page(
                 packed,
-                false,
                 remaining,
                 refusals,
                 false,
@@ -334,17 +297,8 @@ final class SimulatedScans {
                 .toList();
         Packed fragment = Packed.of(Codec.of(String.class), "fragment");
         UUID id = new UUID(sim.random().nextLong(), sim.random().nextLong());
-        var job = new ExchangeManager.Job(
-                id,
-                index,
-                cursors,
-                fragment,
-                keys.map(known -> known.listFor(id)).orElse(KeyLists.NONE),
-                keys.map(_ -> SimulatedKeys.WANTED),
-                false,
-                0,
-                List.of(),
-                Optional.empty());
+        var job = new ExchangeManager.Job(id, index, cursors, fragment, false, 0, List.of(), Optional.empty());
+
         ExchangeManager.LocalWorker local = localWorkers.getOrDefault(coordinator.self(), _ -> {
             throw new AssertionError("the coordinator holds no shard");
         });
@@ -360,7 +314,6 @@ final class SimulatedScans {
             if (failure == null && page.isPresent()) {
                 for (Batch batch : page.get().unpack(ScanReply.Rows.class).batches()) {
                     Arrays.stream(((LongVector) batch.column(0)).values()).forEach(rows::add);
-                    keys.ifPresent(known -> known.read(batch));
                 }
                 // A reader that is slow lets pages pile up, and holds back new requests.
                 coordinator.schedule(

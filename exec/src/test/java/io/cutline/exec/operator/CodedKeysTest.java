@@ -13,15 +13,11 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.settings.NodeSettings;
-import io.cutline.exec.keys.KeyField;
-import io.cutline.exec.keys.KeyNumbers;
-import io.cutline.exec.task.KeyLists;
 import io.cutline.plan.physical.BuildKey;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Dictionary;
 import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -29,14 +25,13 @@ import org.junit.jupiter.api.Test;
 
 class CodedKeysTest {
     private static final int ROWS = 100_000;
-    private static final KeyField FIELD = new KeyField(new UUID(0, 1), new Column("key", Type.TEXT));
 
     private final Dictionary dictionary =
-            new ColumnCache(MemoryPool.of(NodeSettings.inForce())).of(FIELD.index(), FIELD.column());
+            new ColumnCache(MemoryPool.of(NodeSettings.inForce())).of(new UUID(0, 1), new Column("key", Type.TEXT));
     private final int[] codes = IntStream.range(0, ROWS)
             .map(row -> row == 0 ? TextDictionary.NONE : dictionary.intern("größe " + row / 2))
             .toArray();
-    private final Vector keys = KeyNumbers.originatingHere(new ObjectVector(new CodedText(dictionary, codes)));
+    private final Vector keys = new ObjectVector(new CodedText(dictionary, codes));
 
     @Test
     void theyHashAsTheirTextDoesWithoutBeingSpelledOut() {
@@ -52,17 +47,12 @@ class CodedKeysTest {
 
     /** A checkpoint may give up the core, which the threads that wait for the lock would then keep. */
     @Test
-    void noCheckpointRunsUnderTheLockOfATableOrOfAList() {
+    void noCheckpointRunsUnderTheLockOfATable() {
         Context context = new Context(Memory.ofNode(Long.MAX_VALUE), () -> {}, _ -> null, Optional.empty());
         JoinTable table = JoinTable.of(new Batch(ROWS, List.of(keys)), List.of(new BuildKey(0, false)), context);
-        KeyLists lists = KeyLists.of(Map.of(0, keys), _ -> FIELD);
 
-        Effort.under(
-                () -> assertThat(Thread.holdsLock(table) || Thread.holdsLock(lists))
-                        .isFalse(),
-                () -> {
-                    assertThat(table.distinct(0).size()).isEqualTo(ROWS / 2);
-                    assertThat(lists.toSendAsText()).hasSize(1);
-                });
+        Effort.under(() -> assertThat(Thread.holdsLock(table)).isFalse(), () -> {
+            assertThat(table.distinct(0).size()).isEqualTo(ROWS / 2);
+        });
     }
 }

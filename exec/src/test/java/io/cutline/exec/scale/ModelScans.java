@@ -7,9 +7,7 @@ import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.Memory;
-import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.rpc.Rpc;
-import io.cutline.core.settings.NodeSettings;
 import io.cutline.core.wire.Codec;
 import io.cutline.cut.Cut;
 import io.cutline.exec.admission.Admission;
@@ -18,8 +16,6 @@ import io.cutline.exec.exchange.Branching;
 import io.cutline.exec.exchange.Exchange;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.exchange.Relay;
-import io.cutline.exec.keys.Translator;
-import io.cutline.exec.task.KeyLists;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -28,7 +24,6 @@ import io.cutline.net.health.PeerHealth;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.physical.ShardCursor;
-import io.cutline.shard.column.ColumnCache;
 import io.cutline.simulation.SimNode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,9 +57,8 @@ final class ModelScans {
         this.groups = groups;
         SimNode node = machine.process();
         door = new Admission(node.self(), 1, node, () -> QueueDelay.NONE, ColdStart.over());
-        Translator translator = new Translator(
-                node, node, new ColumnCache(MemoryPool.of(NodeSettings.inForce())), node, Optional.empty());
-        exchanges = new ExchangeManager(health, node, catalog, branching, translator, door::heard);
+
+        exchanges = new ExchangeManager(health, node, catalog, branching, door::heard);
         node.serve(WorkerCalls.SCAN, (_, request) -> work(request));
         node.serve(WorkerCalls.RELEASE, (_, _) -> CompletableFuture.completedFuture(Rpc.Empty.INSTANCE));
         new Relay(exchanges, this::work, node, memory::part, 1 << 20).serve();
@@ -98,7 +92,7 @@ final class ModelScans {
                         Codec.of(ScanReply.Rows.class),
                         new ScanReply.Rows(List.of(new Batch(rows.size(), List.of(Vector.of(Type.BIGINT, rows))))));
         var work = new ScanReply.Work(rows.size(), fragment.nanos(), fragment.nanos(), QueueDelay.NONE);
-        return CompletableFuture.completedFuture(new ScanReply.Page(packed, false, remaining, refusals, false, work));
+        return CompletableFuture.completedFuture(new ScanReply.Page(packed, remaining, refusals, false, work));
     }
 
     /**
@@ -120,8 +114,6 @@ final class ModelScans {
                         .mapToObj(shard -> ShardCursor.start(shard, seqNos[shard]))
                         .toList(),
                 Packed.of(Codec.of(Fragment.class), fragment),
-                KeyLists.NONE,
-                Optional.empty(),
                 false,
                 index.name().hashCode(),
                 List.of(),

@@ -15,8 +15,6 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.wire.Codec;
-import io.cutline.exec.coordinator.TestNetwork;
-import io.cutline.exec.keys.Translator;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
@@ -84,8 +82,6 @@ class OverdueReadersTest {
         var request = new ScanRequest(
                 UUID.randomUUID(),
                 Optional.of(Packed.of(Codec.of(Fragment.class), fragment)),
-                List.of(),
-                Optional.empty(),
                 List.of(ShardCursor.start(0, 0)),
                 true,
                 60_000,
@@ -97,12 +93,6 @@ class OverdueReadersTest {
                 Worker worker = new Worker(
                         (_, _, _) -> Optional.of(shard),
                         new EndlessAtFirst(store, scanned),
-                        new Translator(
-                                new TestNetwork().join("n0"),
-                                scheduler,
-                                store.dictionaries(),
-                                Runnable::run,
-                                Optional.empty()),
                         scheduler,
                         () -> Memory.ofNode(1L << 30),
                         new CpuScheduler(1),

@@ -70,8 +70,7 @@ class PagingTest {
                     rows += fill(shards.getLast(), rows, round % 3 * 1500);
                     cursors.add(ShardCursor.start(shard, shards.getLast().maxSeqNo()));
                 }
-                var fragment =
-                        new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment()), KeyLists.NONE, memory, store);
+                var fragment = new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment()), memory, store);
                 List<Long> found = readAll(fragment, shards, cursors);
 
                 assertThat(found.stream().sorted().toList())
@@ -118,8 +117,6 @@ class PagingTest {
     private ScanReply.Page page(OpenFragment fragment, List<Shard> shards, List<ShardCursor> cursors, boolean ordered) {
         var request = new ScanRequest(
                 UUID.randomUUID(),
-                Optional.empty(),
-                List.of(),
                 Optional.empty(),
                 cursors,
                 ordered,

@@ -91,8 +91,6 @@ class ScanTaskTest {
         var request = new ScanRequest(
                 UUID.randomUUID(),
                 Optional.empty(),
-                List.of(),
-                Optional.empty(),
                 START,
                 false,
                 60_000,
@@ -104,8 +102,7 @@ class ScanTaskTest {
                 Shard shard = store.open(folder, new ShardStore.Settings(TARGET.index(), 0, 0, 1), _ -> {});
                 Readers readers = Readers.open((_, _, _) -> Optional.of(shard), TARGET, START);
                 Memory memory = Memory.ofNode(1L << 30)) {
-            var fragment =
-                    new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment()), KeyLists.NONE, memory, scanners);
+            var fragment = new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment()), memory, scanners);
             return CompletableFuture.supplyAsync(
                             () -> new ScanTask(request, fragment, cpu, PAGE_BYTES, () -> false)
                                     .run(readers, Stopwatch.since(System.nanoTime()), true)

@@ -20,6 +20,7 @@ final class Costs {
     static final double FILTER_FIXED = 2e6;
 
     static final double FILTER_PER_KEY = 550;
+    static final double FILTER_PER_WORKER = 50_000;
     /** Nothing can be looked up by a filter, so every distinct term of every shard is tested against it. */
     static final double FILTER_PER_DOCUMENT = 2;
 
@@ -59,9 +60,12 @@ final class Costs {
     /** To send and to receive. */
     private static final double PER_BYTE = 20;
 
-    /** Of giving every worker a copy. */
-    static double ofBroadcast(double bytes, int workers) {
-        return PER_BYTE * bytes * workers;
+    /** The costs above include the copies for so many workers. */
+    private static final int FITTED_WORKERS = 2;
+
+    /** Of giving each of the others a copy too. */
+    static double ofFurtherCopies(long bytes, int workers) {
+        return PER_BYTE * (double) bytes * Math.max(0, workers - FITTED_WORKERS);
     }
 
     private Costs() {}

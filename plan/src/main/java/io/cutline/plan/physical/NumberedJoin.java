@@ -66,6 +66,10 @@ public record NumberedJoin(
         }
     }
 
+    public boolean numbers(int table) {
+        return sides.stream().anyMatch(side -> side.table() == table);
+    }
+
     /** Empty unless that is possible, and likely to pay. */
     public static Optional<NumberedJoin> of(PhysicalPlan plan, Pipeline pipeline, Facts facts) {
         if (!(pipeline.source() instanceof Pipeline.Scan scan) || scan.keys().isEmpty() || !isWhole(scan, facts)) {
@@ -76,7 +80,7 @@ public record NumberedJoin(
                 .mapToObj(at -> candidate(plan, pipeline, at))
                 .flatMap(Optional::stream)
                 .filter(side -> isWhole(side.origin, facts) && isOnlyReader(plan, pipeline, side.probe.table()))
-                .filter(side -> facts.isForced() || documents(side.origin) <= documents(scan))
+                .filter(side -> documents(side.origin) <= documents(scan))
                 .toList();
         Optional<Candidate> driver = possible.stream()
                 .filter(side -> !side.probe.keepsUnmatchedInput())

@@ -11,7 +11,6 @@ final class TopNPushdownCosts {
     private static final int MOST_SKETCHED_KEYS = 2_000_000;
     private static final int SPARE_ROWS = 8;
     private static final int GROWTH = 8;
-    private static final int SKETCH_BYTES_PER_KEY = 3;
 
     /** A scan that gives every value with which {@code output} of the sorted scan can be joined, and perhaps others. */
     record Keys(int output, Plan.Scan scan, double rows, double possible, boolean numbered) {}
@@ -22,7 +21,7 @@ final class TopNPushdownCosts {
     private final List<Keys> keys = new ArrayList<>();
     private final double sortedRows;
     private final int shards;
-    private final int workers;
+    private final KeySet.Receivers receivers;
     /** An index of no more documents is taken to send its keys as numbers. */
     private final double mostNumbered;
     /** The share of the sorted scan's rows that survive the joins. */
@@ -35,7 +34,8 @@ final class TopNPushdownCosts {
         this.wanted = wanted;
         Estimate sorted = estimates.of(lineage.scan(), List.of());
         shards = sorted.shards();
-        workers = estimates.counts().workers(lineage.scan().index());
+        receivers = new KeySet.Receivers(
+                sorted.documents(), estimates.counts().workers(lineage.scan().index()));
         mostNumbered = estimates.counts().mayNumber() ? sorted.documents() : 0;
         sortedRows = Math.max(1, sorted.rows());
         surviving = Math.min(1, estimates.of(input, List.of()).rows() / sortedRows);
@@ -109,10 +109,10 @@ final class TopNPushdownCosts {
         for (Keys some : bloomFiltered ? keys : List.<Keys>of()) {
             passing *= some.rows() / some.possible();
             cost += Costs.PER_STAGE
-                    + some.rows()
-                            * (numbered
-                                    ? Costs.PER_NUMBER + Costs.PER_NUMBER_ON_WORKER * workers
-                                    : Costs.PER_SKETCHED_KEY + Costs.ofBroadcast(SKETCH_BYTES_PER_KEY, workers - 1));
+                    + (numbered
+                            ? KeySet.Numbered.of((long) some.rows()).cost(receivers)
+                            : KeySet.Hashed.of(NumberedSide.NO_TABLE, (long) some.rows())
+                                    .costAsSketch(receivers));
         }
         // The less of the selecting that sketches do, the more depends on estimates and on an even spread of keys.
         double share = Math.min(1, surviving / passing);

@@ -89,7 +89,7 @@ public final class SeededHash {
 
     /** As {@link #then} with {@link #of(Vector, int)}, for each row. Coded text is not spelled out. */
     public static void thenEach(long[] earlier, Vector next) {
-        if (ObjectVector.codesOf(next) instanceof CodedText(TextDictionary dictionary, int[] codes, var _)) {
+        if (ObjectVector.codesOf(next) instanceof CodedText(TextDictionary dictionary, int[] codes)) {
             for (int row = 0; row < earlier.length; row++) {
                 int code = codes[row];
                 earlier[row] = then(earlier[row], code == TextDictionary.NONE ? NULL : dictionary.seededHash(code));

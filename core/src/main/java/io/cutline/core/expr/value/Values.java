@@ -171,7 +171,7 @@ public final class Values {
 
     /** Folds one more column into the hash of each row. */
     public static void hashInto(Vector vector, long[] hashes) {
-        if (ObjectVector.codesOf(vector) instanceof CodedText(TextDictionary dictionary, int[] codes, var _)) {
+        if (ObjectVector.codesOf(vector) instanceof CodedText(TextDictionary dictionary, int[] codes)) {
             for (int row = 0; row < codes.length; row++) {
                 hashes[row] = hashes[row] * 31
                         + (codes[row] == TextDictionary.NONE ? NULL_HASH : mix(dictionary.hash(codes[row])));

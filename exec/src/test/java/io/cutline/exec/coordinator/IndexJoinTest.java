@@ -1,0 +1,217 @@
+package io.cutline.exec.coordinator;
+
+import static io.cutline.exec.coordinator.Plans.count;
+import static io.cutline.exec.coordinator.Plans.join;
+import static io.cutline.exec.coordinator.Plans.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.exec.Execution;
+import io.cutline.exec.task.ScanRequest;
+import io.cutline.plan.logical.Plan;
+import io.cutline.plan.logical.Plan.Join.Kind;
+import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.join.JoinScanner;
+import io.cutline.shard.join.NumberSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Joins by numbers, in real join indices. Some suppliers share a key, one key has very many orders, and the coordinator has no shard. */
+@Timeout(120)
+class IndexJoinTest {
+    private static final int KEYS = 2_900;
+    private static final int SUPPLIERS = 4_000;
+    private static final int WANTED = 3_000;
+    private static final int ORDERS = 9_000;
+    private static final int HOT_ORDERS = 2_000;
+    private static final Plan WANTED_KEYS =
+            new Plan.Project(scan("suppliers", WANTED), List.of(new Expr.Ref(0, Type.TEXT)));
+    private static final Plan ALL_ORDERS = scan("orders", ORDERS);
+
+    @TempDir
+    Path folder;
+
+    private TestCluster cluster;
+    private volatile boolean declining;
+
+    enum Mishap {
+        WORKER_DIES,
+        EVERY_WORKER_DECLINES
+    }
+
+    private void start(EngineSettings settings) throws IOException {
+        cluster = new TestCluster(
+                folder,
+                settings.with(KeyNumbering.AUTO),
+                ProjectionMode.ON,
+                (_, store) -> new Declining(store.joinIndices()));
+        load("suppliers", SUPPLIERS, IndexJoinTest::keyOfSupplier);
+        load("orders", ORDERS, IndexJoinTest::keyOfOrder);
+    }
+
+    private void load(String index, int rows, IntUnaryOperator key) throws IOException {
+        cluster.create(index, Plans.MAPPING, 3, 1000);
+        cluster.load(
+                index,
+                IntStream.range(0, rows)
+                        .mapToObj(i -> List.<Object>of("supplier-" + key.applyAsInt(i) + ".example", i))
+                        .toList());
+    }
+
+    private static int keyOfSupplier(int number) {
+        return number < WANTED ? number % KEYS : number;
+    }
+
+    private static int keyOfOrder(int number) {
+        return number < HOT_ORDERS ? 7 : number % SUPPLIERS;
+    }
+
+    /** The number of each order, once for each of its wanted suppliers or at most once. */
+    private static List<Long> joinedOrders(Kind kind) {
+        return IntStream.range(0, ORDERS)
+                .filter(order -> keyOfOrder(order) < KEYS)
+                .boxed()
+                .flatMap(order ->
+                        Collections.nCopies(
+                                kind == Kind.INNER && keyOfOrder(order) < WANTED - KEYS ? 2 : 1, (long) order)
+                                .stream())
+                .toList();
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    /** Gives the bytes that were sent and received. */
+    private long run(Plan plan, long expected) {
+        try (Execution execution = cluster.start("n3", count(plan))) {
+            assertThat(TestCluster.rows(execution)).containsExactly(List.of(expected));
+            assertThat(String.join("\n", execution.analysis())).contains("joined by a join index");
+            assertThat(execution.stats().keysPushed()).isEqualTo(WANTED);
+            return execution.stats().bytesShipped();
+        }
+    }
+
+    @Test
+    void aKeyTakesLessThanAByteEachWayThoughThereAreMoreThanTheCap() throws IOException {
+        start(TestCluster.SETTINGS);
+        // Once from its shard, and once to each of three workers.
+        long most = WANTED * (1L + 3);
+        int pairs = joinedOrders(Kind.INNER).size();
+        Plan orderKeys = new Plan.Scan("orders", ((Plan.Scan) ALL_ORDERS).columns(), Expr.TRUE, List.of(0));
+        assertThat(run(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS), pairs)).isLessThan(most);
+        assertThat(run(
+                        join(Kind.SEMI, ALL_ORDERS, WANTED_KEYS),
+                        joinedOrders(Kind.SEMI).size()))
+                .isLessThan(most);
+        assertThat(run(join(Kind.SEMI, WANTED_KEYS, orderKeys), WANTED)).isLessThan(most);
+        assertThat(run(join(Kind.ANTI, WANTED_KEYS, orderKeys), 0)).isLessThan(most);
+        // Each worker names each key in its reply.
+        assertThat(run(join(Kind.LEFT, WANTED_KEYS, ALL_ORDERS), pairs)).isLessThan(4 * most);
+        cluster.awaitIdle();
+    }
+
+    @Test
+    void keysGoAsTextIfNobodySpellsTheirNumbers() throws IOException {
+        start(TestCluster.SETTINGS);
+        cluster.network.loseReplies((_, reply) -> reply instanceof Spellers.Spelled);
+        try (Execution execution = cluster.start("n3", count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)))) {
+            assertThat(TestCluster.rows(execution))
+                    .containsExactly(List.of((long) joinedOrders(Kind.INNER).size()));
+            assertThat(String.join("\n", execution.analysis()))
+                    .contains("went by its keys")
+                    .doesNotContain("as numbers");
+        }
+    }
+
+    /** It happens at a request that begins inside the rows of the hot key. */
+    @ParameterizedTest
+    @CsvSource({"INNER, WORKER_DIES", "SEMI, WORKER_DIES", "INNER, EVERY_WORKER_DECLINES", "SEMI, EVERY_WORKER_DECLINES"
+    })
+    void anExportGivesEachRowOnceWhateverHappensHalfWay(Kind kind, Mishap mishap) throws IOException {
+        start(TestCluster.settings(200));
+        AtomicBoolean happened = new AtomicBoolean();
+        cluster.network.watchRequests((node, request) -> {
+            if (request instanceof ScanRequest scan
+                    && scan.cursors().stream().anyMatch(cursor -> cursor.batch() > 0 && cursor.afterSeqNo() >= 0)
+                    && !happened.getAndSet(true)) {
+                switch (mishap) {
+                    case WORKER_DIES -> cluster.network.kill(node);
+                    case EVERY_WORKER_DECLINES -> declining = true;
+                }
+            }
+        });
+        Plan numbers = new Plan.Project(join(kind, ALL_ORDERS, WANTED_KEYS), List.of(new Expr.Ref(1, Type.INTEGER)));
+        try (Execution execution = cluster.start("n3", numbers)) {
+            assertThat(TestCluster.rows(execution).stream()
+                            .map(row -> (Long) row.getFirst())
+                            .sorted()
+                            .toList())
+                    .isEqualTo(joinedOrders(kind));
+            assertThat(happened).isTrue();
+            String analysis = String.join("\n", execution.analysis());
+            assertThat(analysis).contains("joined by a join index");
+            assertThat(analysis.contains("Some of orders was joined by its keys"))
+                    .isEqualTo(declining);
+        }
+    }
+
+    @Test
+    void aFewOrdersFindSuppliersThatTheJoinIndexHasNotHeardOf() throws IOException {
+        cluster = new TestCluster(folder, TestCluster.SETTINGS.with(KeyNumbering.ON), ProjectionMode.ON);
+        load("suppliers", SUPPLIERS, IndexJoinTest::keyOfSupplier);
+        load("orders", ORDERS, IndexJoinTest::keyOfOrder);
+        for (String node : TestCluster.NODES) {
+            try (Execution execution = cluster.start(node, count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)))) {
+                assertThat(TestCluster.rows(execution)).hasSize(1);
+            }
+        }
+        cluster.write("suppliers", List.of(cluster.put("suppliers", "new", List.of("supplier-7.example", 1))));
+        for (String node : List.of("n0", "n3")) {
+            try (Execution execution =
+                    cluster.start(node, count(join(Kind.LEFT, scan("orders", 10), scan("suppliers", SUPPLIERS))))) {
+                assertThat(TestCluster.rows(execution)).containsExactly(List.of(30L));
+                assertThat(String.join("\n", execution.analysis())).contains("found by a join index");
+            }
+        }
+    }
+
+    private final class Declining implements JoinIndices {
+        private final JoinIndices real;
+
+        Declining(JoinIndices real) {
+            this.real = real;
+        }
+
+        @Override
+        public JoinScanner scanner(UUID index, ScanSpec spec, List<IndexJoin> joins, MemoryAccount memory) {
+            JoinScanner scanner = real.scanner(index, spec, joins, memory);
+            return (readers, from, to, account) ->
+                    declining ? Optional.empty() : scanner.open(readers, from, to, account);
+        }
+
+        @Override
+        public void learnFrom(NumberSource source) {
+            real.learnFrom(source);
+        }
+    }
+}
