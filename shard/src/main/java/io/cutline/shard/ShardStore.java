@@ -1,7 +1,6 @@
 package io.cutline.shard;
 
 import io.cutline.core.data.Mapping;
-import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.numbering.Numberings;
 import java.io.IOException;
@@ -35,8 +34,6 @@ public interface ShardStore extends AutoCloseable {
      * @throws io.cutline.core.CutlineException TOO_MANY_TERMS if a list is longer than the index allows
      */
     Scanner scanner(UUID index, ScanSpec spec);
-
-    Dictionaries dictionaries();
 
     Numberings numberings();
 

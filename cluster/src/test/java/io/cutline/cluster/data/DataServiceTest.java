@@ -26,7 +26,6 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
-import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
@@ -301,11 +300,6 @@ class DataServiceTest {
     private record ListStore(Runnable duringCommit) implements ShardStore {
         @Override
         public Numberings numberings() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Dictionaries dictionaries() {
             throw new UnsupportedOperationException();
         }
 

@@ -26,8 +26,9 @@ import org.junit.jupiter.api.Test;
 class CodedKeysTest {
     private static final int ROWS = 100_000;
 
-    private final Dictionary dictionary =
-            new ColumnCache(MemoryPool.of(NodeSettings.inForce())).of(new UUID(0, 1), new Column("key", Type.TEXT));
+    private final Dictionary dictionary = new ColumnCache(MemoryPool.of(NodeSettings.inForce()))
+            .field(new UUID(0, 1), new Column("key", Type.TEXT))
+            .dictionary();
     private final int[] codes = IntStream.range(0, ROWS)
             .map(row -> row == 0 ? TextDictionary.NONE : dictionary.intern("größe " + row / 2))
             .toArray();

@@ -22,7 +22,6 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
-import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
@@ -167,11 +166,6 @@ class OverdueReadersTest {
         @Override
         public Numberings numberings() {
             return store.numberings();
-        }
-
-        @Override
-        public Dictionaries dictionaries() {
-            return store.dictionaries();
         }
 
         @Override

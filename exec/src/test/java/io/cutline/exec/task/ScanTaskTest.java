@@ -22,7 +22,6 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
-import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
@@ -136,11 +135,6 @@ class ScanTaskTest {
 
         @Override
         public Numberings numberings() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Dictionaries dictionaries() {
             throw new UnsupportedOperationException();
         }
 

@@ -11,8 +11,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,10 +18,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Keeps a node's column arrays, postings and dictionaries within what the memory pool allows. Its time is counted in ticks of about a second. */
-public final class ColumnCache implements Dictionaries {
+public final class ColumnCache {
     private static final int TICKS_BETWEEN_SWEEPS = 60;
     private static final int TICKS_UNTIL_IDLE = 3600;
     private static final int SMALL_DICTIONARY = 1024;
@@ -114,34 +111,11 @@ public final class ColumnCache implements Dictionaries {
         return fields.computeIfAbsent(name, _ -> field);
     }
 
-    @Override
-    public Dictionary of(UUID index, Column column) {
-        return field(index, column).dictionary();
-    }
-
-    @Override
-    public Optional<Spellings> spell(UUID name, int[] numbers, int aheadFrom, int ahead) {
-        return dictionaries()
-                .filter(dictionary -> dictionary.name().equals(name))
-                .findAny()
-                .map(origin -> origin.spell(numbers, aheadFrom, ahead))
-                .or(() -> dictionaries()
-                        .flatMap(dictionary -> dictionary.knownTranslationFrom(name).stream())
-                        .flatMap(translation -> translation.spell(numbers, aheadFrom, ahead).stream())
-                        .findFirst());
-    }
-
-    @Override
-    public void replace(UUID name) {
-        for (SharedField field : fields.values()) {
-            if (field.dictionary() != null && field.dictionary().name().equals(name)) {
-                replaceDictionary(
-                        field,
-                        columns.stream()
-                                .filter(column -> column.field().equals(field))
-                                .toList());
-            }
-        }
+    /** Starts a keyword field afresh, with an empty dictionary. */
+    public void replaceDictionary(SharedField field) {
+        replaceDictionary(
+                field,
+                columns.stream().filter(column -> column.field().equals(field)).toList());
     }
 
     private void replaceDictionary(SharedField field, List<CachedColumn> cached) {
@@ -162,10 +136,6 @@ public final class ColumnCache implements Dictionaries {
         field.replaceDictionary(restored);
         columns.stream().filter(column -> column.field().equals(field)).toList().forEach(CachedColumn::evict);
         return restored;
-    }
-
-    private Stream<Dictionary> dictionaries() {
-        return fields.values().stream().map(SharedField::dictionary).filter(Objects::nonNull);
     }
 
     List<SharedField> askedFields(UUID index) {
@@ -224,7 +194,7 @@ public final class ColumnCache implements Dictionaries {
     /** Lets a second pass. */
     public void advance() {
         long now = tick.incrementAndGet();
-        dictionaries().forEach(dictionary -> dictionary.advance(now));
+
         boolean sweeps = now % TICKS_BETWEEN_SWEEPS == 0;
         boolean hasRoom = hasRoomToSpeculate(0);
         fields.forEach((name, field) -> {
@@ -354,8 +324,7 @@ public final class ColumnCache implements Dictionaries {
             if (tick() - field.askedAtTick() > TICKS_UNTIL_IDLE) {
                 forget(name, field);
             } else if (dictionary != null
-                    && 2 * (dictionary.mostInUse(rows) + field.keysLearntSince(lastSweep)) + SMALL_DICTIONARY
-                            < dictionary.size()) {
+                    && 2 * (rows + field.keysLearntSince(lastSweep)) + SMALL_DICTIONARY < dictionary.size()) {
                 replaceDictionary(field, cached);
             } else if ((crowded && projectedRows > 0) || field.wasServedSince(lastSweep)) {
                 cached.forEach(column -> column.shedUnusedSince(lastSweep));

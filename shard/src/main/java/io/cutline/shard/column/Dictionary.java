@@ -6,11 +6,6 @@ import io.cutline.core.expr.value.Values;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -21,9 +16,6 @@ import org.apache.lucene.util.BytesRefIterator;
 
 /**
  * The distinct values of one keyword field on one node, numbered in order of arrival. It only grows, until it is retired.
- *
- * <p>It has a random name for its lifetime. So its name and a code spell one text for ever, on any node, and may be sent in its place.
- * The receiver enters the text in a dictionary of its own, once, and keeps a {@link Translation} from the one to the other.
  *
  * <p>Readers take no lock. They read the size first, and treat a slot that holds a later code as free, which it then was.
  */
@@ -42,19 +34,8 @@ public final class Dictionary implements TextDictionary {
     private static final int BYTES_PER_STRING = 40;
     /** It stops at this many times the room that is left, so that one field of unique values cannot starve the rest. */
     private static final int MAX_SHARE = 8;
-
     /** Other nodes' values stop entering sooner, so that they leave room for this node's own. */
     private static final int MAX_FOREIGN_SHARE = 3;
-
-    private static final int TICKS_UNTIL_TRANSLATION_IDLE = 900;
-
-    private final UUID name = UUID.randomUUID();
-    private final Map<UUID, Translation> translations = new ConcurrentHashMap<>();
-
-    private final NewCodes newCodes = new NewCodes();
-
-    /** How many rows had a code in it when they were last counted. */
-    private volatile long rows;
 
     /** Stands for it, without holding it. */
     public final Object identity = new Object();
@@ -76,93 +57,13 @@ public final class Dictionary implements TextDictionary {
         this.roomBytes = roomBytes;
     }
 
-    public UUID name() {
-        return name;
-    }
-
-    /** The numbers of this dictionary, or of one that it translates, are new on this node from here on. */
-    public int firstNew(UUID origin) {
-        return origin.equals(name)
-                ? newCodes.first()
-                : knownTranslationFrom(origin).map(Translation::firstNew).orElse(0);
-    }
-
-    /** From the dictionary of that name into this one. It is empty at first. */
-    public Translation translationFrom(UUID other) {
-        Translation known = translations.get(other);
-        return known != null ? known : translations.computeIfAbsent(other, _ -> new Translation(this, other));
-    }
-
-    Optional<Translation> knownTranslationFrom(UUID other) {
-        return Optional.ofNullable(translations.get(other));
-    }
-
-    /** About how many of its values other dictionaries' numbers lead to. */
-    public int translated() {
-        return (int) Math.min(
-                size,
-                translations.values().stream().mapToLong(Translation::entries).sum());
-    }
-
-    /** Their codes plus one, among zeros, in the order in which lists of keys bring them. The arrays must not be changed. */
-    public List<int[]> translatedCodes() {
-        return translations.values().stream().flatMap(Translation::pages).toList();
-    }
-
-    /** Whether it is likely to take this many more values of other nodes. */
+    /** Whether it takes values that only another node has. */
     public synchronized boolean hasRoomForForeign(int count) {
         long more = (long) count * (BYTES_PER_ENTRY + Integer.BYTES + longest);
         return !retired && bytes + more < MAX_FOREIGN_SHARE * (roomBytes.get() - more);
     }
 
-    /** Whether values that nobody has asked for yet may enter. */
-    public synchronized boolean hasRoomToSpare() {
-        return !retired && bytes < roomBytes.get();
-    }
-
-    /** The text of some of its own codes, and of up to {@code ahead} more from {@code aheadFrom} on. */
-    Spellings spell(int[] codes, int aheadFrom, int ahead) {
-        int[] all = Spellings.withRange(codes, aheadFrom, Math.min(size, aheadFrom + ahead));
-        return spell(name, all, all, rows);
-    }
-
-    /** The text of some of its codes, as the spellings of another dictionary's numbers. */
-    public Spellings spell(UUID origin, int[] numbers, int[] codes, long rowsAtOrigin) {
-        int[] lengths = new int[codes.length];
-        return new Spellings(origin, numbers, lengths, values.copy(codes, lengths), rowsAtOrigin);
-    }
-
-    /** Lets a tick pass. */
-    void advance(long tick) {
-        newCodes.advance(tick, size);
-        translations.values().forEach(translation -> {
-            if (translation.advance(tick) > TICKS_UNTIL_TRANSLATION_IDLE) {
-                drop(translation);
-            }
-        });
-    }
-
-    /** How many of its values can still be in use, if this many rows of this node have a code in it. */
-    long mostInUse(long ownRows) {
-        rows = ownRows;
-        return ownRows
-                + translations.values().stream()
-                        .mapToLong(Translation::mostInUse)
-                        .sum();
-    }
-
-    /** The values stay, until the dictionary is replaced. */
-    public void dropTranslations() {
-        translations.values().forEach(this::drop);
-    }
-
-    private void drop(Translation translation) {
-        if (translations.remove(translation.origin(), translation)) {
-            charge(-translation.drop());
-        }
-    }
-
-    synchronized void charge(long more) {
+    private synchronized void charge(long more) {
         if (!retired) {
             bytes += more;
             roomBytes.addAndGet(-more);
@@ -236,11 +137,6 @@ public final class Dictionary implements TextDictionary {
             }
         }
         return true;
-    }
-
-    /** As {@link #internAll}, and those that are new get consecutive codes. */
-    public synchronized boolean internTogether(BytesRefIterator source, int[] codes) throws IOException {
-        return internAll(source, codes);
     }
 
     private boolean confirmOrAdd(BytesRefBuilder[] some, int[] codes, int from, int to) {

@@ -387,7 +387,7 @@ public final class Segment extends Part {
     private boolean loadKeywords(String name, Codes.Builder into) throws IOException {
         SortedDocValues values = DocValues.getSorted(reader, name);
         int[] codes = new int[values.getValueCount()];
-        if (!ClusteredKeywords.intern(reader, name, into.dictionary(), codes)) {
+        if (!into.dictionary().internAll(values.termsEnum(), codes)) {
             return false;
         }
         for (int row = into.size(); row < rows; row++) {

@@ -14,7 +14,6 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.codec.CodeTables;
 import io.cutline.shard.column.ColumnCache;
-import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.LocalNumberings;
@@ -182,8 +181,7 @@ public final class LuceneShardStore implements ShardStore {
         return new IndexedJoins(projections, workshop.cache(), this::checkTerms);
     }
 
-    @Override
-    public Dictionaries dictionaries() {
+    ColumnCache columns() {
         return workshop.cache();
     }
 

@@ -14,7 +14,6 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.ColumnCache;
-import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
@@ -104,9 +103,8 @@ class LargeProjectionTest {
         try (OneShard one = loaded(ROWS, 1 << 26, 1 << 26)) {
             scanFor(one, byKeyword, 10);
             assertThat(one.background.tasksForIdleCores).hasValue(0);
-            Dictionaries dictionaries = one.store.dictionaries();
-            dictionaries.replace(
-                    dictionaries.of(OneShard.INDEX, OneShard.COLUMNS.get(1)).name());
+            ColumnCache columns = one.store.columns();
+            columns.replaceDictionary(columns.field(OneShard.INDEX, OneShard.COLUMNS.get(1)));
             scanFor(one, byKeyword, 10);
             assertThat(one.background.tasksForIdleCores).hasValue(1);
         }

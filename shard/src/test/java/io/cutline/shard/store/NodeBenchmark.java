@@ -260,7 +260,7 @@ final class NodeBenchmark {
     }
 
     private Dictionary dictionary() {
-        return store.dictionaries().of(INDEX, COLUMNS.getFirst());
+        return store.columns().field(INDEX, COLUMNS.getFirst()).dictionary();
     }
 
     /** A translation would enter the other domains in the dictionary too, with codes that a scan rules out at once. */
