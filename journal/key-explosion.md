@@ -46,7 +46,7 @@ The same for suppliers that have four or five orders each, and not one in three:
 | 1,976,016 | 9,276,720 | **4,065** (29,140) | 7,127 (21,120) | exact |
 
 So neither wins, and the term cap is not where they cross. Exact keys cost by the key, on every node. A filter costs a pass over
-the distinct terms however few the keys, and then by the row returned. [`DynamicFilterCosts`](../plan/src/main/java/io/cutline/plan/physical/DynamicFilterCosts.java)
+the distinct terms however few the keys, and then by the row returned. `DynamicFilterCosts`
 has that as five constants, which began as guesses and were then fitted to these tables. A later run, at load 125 and with a
 faster filter, crossed at about 30,000 keys; the constants cross at 44,000. When the keys are too few for a filter ever to win, nothing more is done. Otherwise the filter is built and
 run on a sample of 1,500 local rows, and kept if few enough pass. Sampling is needed: the planner's own guess for the 2,000,000

@@ -20,11 +20,11 @@ random**: one key in fifty is 200 bytes from the last, which is a new cache line
 | **Laying the worker's rows out in the sender's order** | below | kept |
 
 **At the origin.** When a segment's column of nearly unique keywords first enters its dictionary, the values go in the order of the segment's other keywords that have at most 256 values
-([`ClusteredKeywords`](../shard/src/main/java/io/cutline/shard/part/ClusteredKeywords.java)). It looks at the data, and at no query. A filter on the first such column picks long stretches of numbers, and one on
+(`ClusteredKeywords`). It looks at the data, and at no query. A filter on the first such column picks long stretches of numbers, and one on
 the second short ones. A filter on a number or on words gains nothing. Rows that are written later get the next free number, so the order decays until a restart, and that costs only speed.
 
 **At the worker.** Its own codes are in the order in which it read its segments, and cannot change. So a projection gets a table from code to position, and its rows lie in the order of the
-translations that the node has ([`KeyPlaces`](../shard/src/main/java/io/cutline/shard/projection/KeyPlaces.java)). That leaves one random read for each key that has rows, and costs about a byte a row. The
+translations that the node has (`KeyPlaces`). That leaves one random read for each key that has rows, and costs about a byte a row. The
 first projection is built before most text has arrived, so it is built again, on idle cores, when another quarter of the dictionary has been translated.
 
 ## What it gave
