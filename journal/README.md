@@ -8,6 +8,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 
 - [The cut](cut.md). *Partly reversed: the hold is capped in [slow-nodes](slow-nodes.md).*
 - [A second clock](second-clock.md)
+- [Several queries at one cut, and a cut by its id](cuts-by-id.md)
 - [Readers as of a number](readers-as-of-a-number.md)
 - [Slow nodes and broken links](slow-nodes.md). *Partly reversed: its view of peers was merged with the others in [peer-health](peer-health.md).*
 - [A thousand nodes, apart from their queries](control-plane.md)
@@ -100,6 +101,8 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [The system catalog](catalog.md)
 - [Time zones](time-zones.md)
 - [What the groups of a regular expression capture](groups-of-a-match.md)
+- [Searches as SQL](search-as-sql.md)
+- [Templates, and indices that a write creates](templates.md)
 - [The console](console.md)
 - [Backup, and loading files](backup.md)
 - [Security](security.md)

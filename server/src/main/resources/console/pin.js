@@ -44,6 +44,6 @@ export class Pin {
   #show() {
     this.#button.hidden = !this.#pinned && !this.#offered;
     this.#button.ariaPressed = Boolean(this.#pinned);
-    this.#button.textContent = this.#pinned ? `Unpin cut ${this.#pinned.id}${this.#expired ? ', which has expired' : ''}` : 'Pin this cut';
+    this.#button.textContent = this.#pinned ? `Unpin cut ${this.#pinned.id}${this.#expired ? ', which has expired' : ''}` : `Pin cut ${this.#offered?.id}`;
   }
 }

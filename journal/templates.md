@@ -1,0 +1,20 @@
+# Templates, and indices that a write creates
+
+**The problem.** Kafka Connect's sink died on `wait_for_active_shards`, Flink's on a missing index, and Logstash would drop each new day's events.
+
+**Only where a template matches.** OpenSearch creates any index that is written to. Here that would turn a misspelled name, or a feed that outlives a deleted index, into a new index without columns.
+
+**A template is stored as its JSON,** and laid under a request by the node that creates the index. Parsed settings could not tell a default from a choice. The log entry is the ordinary one for a new index, so old logs mean what they meant.
+Two templates that overlap at one priority are refused in the log, where a race cannot pass.
+
+What went wrong:
+
+- Of nine first writers at once, one got 404. It was told that the index existed, and then waited on its own node's metadata, which did not have it yet. It now syncs first.
+- A template reached into a restore, and its `long` refused a saved document. Hence `ignore_templates`.
+- Aiven's sink maps bytes as `binary`, which was refused, and maps an array as its element. So a request's field keeps `nested` and `meta.array` from the template, where OpenSearch would replace it whole.
+
+**Runs.** A first write took 0.21 to 0.35 s on one node, and a bulk that creates 16 indices 3.3 s. Flink's sink is in `FeedsTest`, with the metadata's leader killed and no restart of the job. Aiven's 4.2.0 is not on Maven Central, so no test has it.
+Its task was run three times on 20,000 records, each time with another of three nodes killed. Two runs ended with the right sums. In the third it sent again a write that had been applied, got 409 for an equal external version, and stopped, as it
+does by default and warns of at its start. That 409 is what `external` means, so it stays.
+
+**Not done.** Logstash's own templates need `dynamic_templates` and `geo_point`. Arrays in a sink's records need a template.
