@@ -11,7 +11,7 @@ import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.ElementPart;
 import io.cutline.shard.part.ElementShard;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -69,10 +69,10 @@ record HasElement(List<String> nesting, Filter filter, IntFunction<SharedField> 
         private final boolean negated;
         private final int[] run = new int[Scan.RUN_ROWS];
 
-        /** By place among the documents that are being tested. */
-        private final BitSet matched = new BitSet();
+        /** By an element's distance from the first of the run, its document's place among those that are being tested. */
+        private final int[] places = new int[Scan.RUN_ROWS];
 
-        private int[] ends = {};
+        private byte[] matched = {};
 
         OnSlice(ElementPart elements, Scan scan, SliceFilter filter, boolean negated) {
             this.elements = elements;
@@ -83,37 +83,34 @@ record HasElement(List<String> nesting, Filter filter, IntFunction<SharedField> 
 
         @Override
         public int keep(int[] rows, int count) {
-            matched.clear();
-            ends = ArrayUtil.grow(ends, count);
+            matched = ArrayUtil.grow(matched, count);
+            Arrays.fill(matched, 0, count, (byte) 0);
             int size = 0;
-            int firstPlace = 0;
-            for (int place = 0; place < count; place++) {
-                ends[place] = elements.firstOf(rows[place] + 1);
-                for (int element = elements.firstOf(rows[place]); element < ends[place]; element++) {
-                    if (size == run.length) {
-                        test(size, firstPlace);
+            for (int place = 0, end = 0; place < count; place++) {
+                int first = place > 0 && rows[place] == rows[place - 1] + 1 ? end : elements.firstOf(rows[place]);
+                end = elements.firstOf(rows[place] + 1);
+                for (int element = first; element < end; element++) {
+                    if (size > 0 && element - run[0] >= run.length) {
+                        test(size);
                         size = 0;
-                        firstPlace = place;
                     }
                     run[size++] = element;
+                    places[element - run[0]] = place;
                 }
             }
-            test(size, firstPlace);
+            test(size);
             int kept = 0;
             for (int place = 0; place < count; place++) {
                 rows[kept] = rows[place];
-                kept += matched.get(place) != negated ? 1 : 0;
+                kept += matched[place] ^ (negated ? 1 : 0);
             }
             return kept;
         }
 
-        private void test(int size, int firstPlace) {
+        private void test(int size) {
             scan.among(filter, run, size, (_, passed, count) -> {
-                for (int i = 0, place = firstPlace; i < count; i++) {
-                    while (ends[place] <= passed[i]) {
-                        place++;
-                    }
-                    matched.set(place);
+                for (int i = 0; i < count; i++) {
+                    matched[places[passed[i] - run[0]]] = 1;
                 }
                 return true;
             });

@@ -1,8 +1,10 @@
 package io.cutline.core.expr.aggregate;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.Decimals;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
@@ -48,7 +50,8 @@ abstract class CountingAccumulator implements Accumulator {
         int[] admitted = call.filter() < 0 ? groups : withoutZeros(groups, input.column(call.filter()));
         if (!call.args().isEmpty()) {
             Vector values = input.column(call.args().getFirst());
-            admitted = withoutNulls(admitted, values);
+            admitted = withoutNulls(
+                    admitted, ObjectVector.decimalsOf(values) instanceof Decimals decimals ? decimals.units() : values);
             addValues(values, admitted);
         }
         for (int row = 0; row < input.rows(); row++) {
