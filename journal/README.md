@@ -48,6 +48,8 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Fields that are mapped late](late-fields.md)
 - [Taking in OpenSearch's indices](opensearch-indices.md). *Partly reversed: its coercions and arrays in [lossless-values](lossless-values.md).*
 - [A value is kept or refused](lossless-values.md)
+- [A nested field as a table](nested-tables.md)
+- [Exact money](exact-money.md)
 - [An alias is resolved as of the cut](aliases-at-the-cut.md)
 - [Updates merge by path](updates-by-path.md)
 - [Two stores made one](two-stores-made-one.md)

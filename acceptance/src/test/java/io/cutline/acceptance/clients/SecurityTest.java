@@ -213,6 +213,26 @@ class SecurityTest {
     }
 
     @Test
+    void aNestedTableHasTheRightsOfItsIndex() throws SQLException {
+        cluster.send(
+                        admin,
+                        "PUT /bonuses",
+                        "{'settings': {'number_of_replicas': 0}, 'mappings': {'properties': {'lines': {'type': 'nested'}}}}")
+                .require();
+        String lines = "SELECT count(*) FROM \"bonuses.lines\"";
+        String listed = "SELECT count(*) FROM information_schema.tables WHERE table_name = 'bonuses.lines'";
+        try (Connection reader = cluster.connect(cluster.user("of_index", "'bonuses': 'read'"));
+                Connection other = cluster.connect(cluster.user("of_name", "'bonuses.lines': 'read'"))) {
+            assertThat(first(reader.prepareStatement(lines))).isEqualTo("0");
+            assertThat(first(reader.prepareStatement(listed))).isEqualTo("1");
+            assertState("42P01", () -> first(other.prepareStatement(lines)));
+            assertThat(first(other.prepareStatement(listed))).isEqualTo("0");
+        } finally {
+            cluster.send(admin, "DELETE /bonuses", "").require();
+        }
+    }
+
+    @Test
     void theCatalogListsOnlyWhatMayBeRead() throws SQLException {
         Login browser = cluster.user("browser", "'sales': 'read'");
         try (Connection all = cluster.connect(admin);
