@@ -94,7 +94,7 @@ class FeedsTest {
         assertThat(rest.get("/layer-2").require().findValues("type")).isEmpty();
         assertThat(rest.get("/_template/h*").require().at("/high/order").asInt())
                 .isEqualTo(1);
-        assertThat(put("/_index_template/rival", "{'index_patterns': ['*er-2']}")
+        assertThat(put("/_index_template/rival", "{'index_patterns': ['lay*-2']}")
                         .body())
                 .contains("overlap those of [alone]");
         assertThat(put("/_index_template/alone?create=true", "{'index_patterns': ['layer-3']}")

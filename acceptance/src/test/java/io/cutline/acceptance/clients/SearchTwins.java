@@ -62,7 +62,7 @@ record SearchTwins(RestClient ours, RestClient theirs, String prefix) {
                     .flatMap(i -> difference(path + "/" + i, expected.path(i), actual.path(i)).stream())
                     .findFirst();
         }
-        boolean same = expected.isDouble() && actual.isDouble()
+        boolean same = (expected.isDouble() && actual.isDouble())
                 ? Math.abs(expected.asDouble() - actual.asDouble()) <= 1e-14 * Math.abs(expected.asDouble())
                 : expected.equals(actual);
         return same ? Optional.empty() : Optional.of(path + ": expected " + expected + ", but got " + actual);

@@ -29,7 +29,7 @@ import java.util.concurrent.CompletionException;
 
 /**
  * Deletes what a query finds at one cut. Each delete expects the sequence number that was read, so a document that has changed since is
- * left alone. One batch is under way at a time, and none while other writes keep the shards busy.
+ * left alone. One batch is under way at a time, with pauses while other work keeps the shards busy.
  */
 final class DeleteByQuery {
     /** The keys of the body that the query string may give too. */
@@ -145,14 +145,16 @@ final class DeleteByQuery {
             return;
         }
         long sentNanos = System.nanoTime();
-        List<Write> left = List.copyOf(batch);
+
         requireSameIndex();
         total += batch.size();
         batches++;
-        for (int retry = 0; !(left = attempt(left, retry < MOST_RETRIES_OF_A_BATCH)).isEmpty(); retry++) {
+        List<Write> left = attempt(List.copyOf(batch), true);
+        for (int retry = 0; !left.isEmpty(); retry++) {
             retries++;
             pause(FIRST_RETRY.multipliedBy(1L << retry));
             requireSameIndex();
+            left = attempt(left, retry + 1 < MOST_RETRIES_OF_A_BATCH);
         }
         Duration took = Duration.ofNanos(System.nanoTime() - sentNanos);
         if (batch.size() == batchSize) {

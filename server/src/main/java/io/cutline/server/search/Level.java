@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * One bucket aggregation and what is below it, or the top of a search's aggregations.
  *
  * @param path the ways in which its documents have been divided, its own last. None at the top
- * @param metas by name, the {@code meta} of those directly below it that have one
+ * @param metas by name, the "meta" of those directly below it that have one
  */
 record Level(String name, List<Bucketing> path, List<Metric> metrics, List<Level> below, Map<String, JsonNode> metas) {
     private static final int MAX_AGGREGATIONS = 100;
