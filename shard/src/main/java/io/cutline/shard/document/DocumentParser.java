@@ -102,16 +102,20 @@ public final class DocumentParser {
 
     /** As {@link #parse}, and several times as fast for a source that is laid out like an earlier one. */
     public Cells cellsOf(byte[] source) {
-        Cells cells = source.length > MAX_SOURCE_BYTES ? null : templates.parse(source);
-        if (cells == null) {
-            Object[] values = parse(source);
-            // By a template its texts need no copies.
-            cells = templates.learn(source) ? templates.parse(source) : null;
-            if (cells == null) {
-                return Cells.of(source, values);
-            }
+        Cells cells = byTemplate(source);
+        if (cells != null) {
+            return cells;
         }
-        assert isParsedAlike(cells);
+        Object[] values = parse(source);
+        // By a template its texts need no copies.
+        cells = templates.learn(source) ? byTemplate(source) : null;
+        return cells != null ? cells : Cells.of(source, values);
+    }
+
+    /** Null if there is none for it. */
+    private Cells byTemplate(byte[] source) {
+        Cells cells = source.length > MAX_SOURCE_BYTES ? null : templates.parse(source);
+        assert cells == null || isParsedAlike(cells);
         return cells;
     }
 
@@ -132,7 +136,11 @@ public final class DocumentParser {
      * As {@link #parse}, for a stored source that has been patched. The patch must fit. What it left alone may be older than
      * its field, and is null if it does not fit.
      */
-    public Object[] parsePatched(byte[] source, byte[] patch) {
+    public Cells parsePatched(byte[] source, byte[] patch) {
+        Cells fitting = newFields == null ? byTemplate(source) : null;
+        if (fitting != null) {
+            return fitting;
+        }
         Reading reading = read(source, paths, Reading.Purpose.STORE_AGAIN);
         if (reading.metMisfit() || newFields != null) {
             Object[] sent = parse(patch);
@@ -142,7 +150,7 @@ public final class DocumentParser {
                 }
             });
         }
-        return reading.values();
+        return Cells.of(source, reading.values());
     }
 
     static Reading read(byte[] source, MappedPaths paths, Reading.Purpose purpose) {

@@ -133,9 +133,9 @@ final class EntryApplier {
         byte[] before = row.part().source(row.row(), reads);
         rewrittenBytes += before.length;
         Patch.Result patched = patch.applyTo(before);
-        Object[] values = parser.parsePatched(patched.source(), update.doc());
+        Cells cells = parser.parsePatched(patched.source(), update.doc());
         return patched.changed() || !update.detectNoop()
-                ? put(update.id(), old, Cells.of(patched.source(), values), number)
+                ? put(update.id(), old, cells, number)
                 : new WriteResult.Unchanged(old.version());
     }
 
