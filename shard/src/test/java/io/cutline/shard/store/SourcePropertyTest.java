@@ -117,11 +117,14 @@ class SourcePropertyTest {
 
         private void write(OneShard one, Mapping mapping, String afterNumber) throws IOException {
             OddSources odd = new OddSources(random);
+            byte[] source = odd.next();
             for (int left = random.nextInt(1 << random.nextInt(4, 11)); left >= 0; left--) {
                 String id = random.nextInt(1 << random.nextInt(14)) + afterNumber;
+                // A shape that has come twice is tried on the next source too.
+                source = random.nextInt(4) == 0 ? source : odd.next();
                 Write write = sources.containsKey(id) && random.nextInt(3) == 0
                         ? new Write.Delete(id, Optional.empty())
-                        : new Write.Index(id, odd.next(), Optional.empty());
+                        : new Write.Index(id, source, Optional.empty());
                 WriteResult result = one.shard
                         .apply(new Shard.Stamp(one.shard.appliedLogIndex() + 1, 1, 0), mapping, List.of(write))
                         .getFirst();
