@@ -57,6 +57,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Ten times the data, and shards of real size](real-size.md). *Partly reversed: its projections and dictionaries were replaced in [node-projection](node-projection.md).*
 - [One projection for all of a node's shards](node-projection.md)
 - [Fifty bytes a row](fifty-bytes.md)
+- [Lean segments](lean-segments.md)
 - [Keys in a useful order](key-order.md)
 
 ## Planning and joining

@@ -5,7 +5,7 @@
 An order took 279 bytes, of which 184 were its source and 42 its description again. Its entropy is 26. So the full size fitted only with one replica on 80 machines, where no node may die and every key goes to all 80.
 The aims were 52 bytes an order (60 after an hour's writes), 50 a supplier and 90 for an untidy order, with flushes and merges no dearer, and a `GET` of 15 CPU-µs.
 
-**The bytes are met. `GET` is not: it takes three times as long as it did.** Flushes of prose are up to a quarter dearer. [The manual](../docs/storage.md) has the layout. Commit 886b2548 has the earlier one.
+**The bytes are met. `GET` is not: it takes three times as long as it did.** Flushes of prose and of untidy documents are up to a quarter dearer. [The manual](../docs/storage.md) has the layout. Commit 886b2548 has the earlier one.
 
 ## Options
 
@@ -87,4 +87,4 @@ its disk filled in the next. Every source was the same after each step, and both
 - **Writing segments straight from the memtable** was not built. Lucene's indexing chain is two fifths of a flush, so that is where the next microseconds are.
 - **The threshold for garbage stays.** An hour's writes end 1% of a real-size shard. Halving the threshold would double the rewriting, to save 10% of the disk after days.
 
-Longer runs found nothing: @FUZZ@ seeds of `SourcePropertyTest`, 2,000 of `SegmentCodecTest` and ten million of `ShapeTest`.
+Longer runs found nothing: 1,500 seeds of `SourcePropertyTest`, 2,000 of `SegmentCodecTest` and ten million of `ShapeTest`.
