@@ -186,7 +186,8 @@ final class Keeper {
         }
     }
 
-    private Projection create(long rows) {
+    /** An empty one, for about so many rows. */
+    Projection create(long rows) {
         KeyIds ids = learner == null ? new KeyIds(key) : learner.ids();
         int originShards = learner == null ? 0 : learner.origin().shards();
         Homes homes = new Homes(originShards, Projection.unnumberedSlabs(rows, originShards));

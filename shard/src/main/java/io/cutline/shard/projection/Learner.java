@@ -321,12 +321,12 @@ public final class Learner {
 
     /** Homes for a further join by this column. */
     public synchronized Link link() {
-        link = link == null ? newLink() : link;
+        link = link == null ? linkBy(new Homes(origin.shards(), 1), null) : link;
         return link;
     }
 
-    private Link newLink() {
-        return new Link(new Stored(field, ids.dictionary()), ids, new Homes(origin.shards(), 1));
+    private Link linkBy(Homes homes, Link earlier) {
+        return new Link(new Stored(field, ids.dictionary()), ids, homes, earlier);
     }
 
     /** The same, once all the keys that had numbers have had their homes there. Only then does it pay to store rows' homes. */
@@ -342,11 +342,12 @@ public final class Learner {
     /** Makes a link in the order of the current epochs, if one is due. It may take a second. */
     void renewLink() {
         if (isLinkDue()) {
-            Link fresh = newLink();
+            Homes homes = new Homes(origin.shards(), 1);
             for (LearntNumbers numbers : current()) {
                 CpuScheduler.checkpoint();
-                fresh.homes().place(numbers);
+                homes.place(numbers);
             }
+            Link fresh = linkBy(homes, filledLink().orElse(null));
             synchronized (this) {
                 link = fresh;
                 linkIsFilled = true;

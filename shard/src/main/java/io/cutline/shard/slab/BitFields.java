@@ -12,9 +12,14 @@ record BitFields(MemorySegment memory, int bits) {
         return bits == Long.SIZE ? -1 : (1L << bits) - 1;
     }
 
-    long get(int index) {
-        long bit = (long) index * bits;
-        return memory.get(Layouts.LONG, bit >>> 3) >>> (bit & 7) & mask();
+    long get(long index) {
+        return from(index) & mask();
+    }
+
+    /** At least 56 bits, from those of this index on. */
+    long from(long index) {
+        long bit = index * bits;
+        return memory.get(Layouts.LONG, bit >>> 3) >>> (bit & 7);
     }
 
     /** As {@link #get} for each index, in a loop so short that the cache misses overlap. */
@@ -22,6 +27,7 @@ record BitFields(MemorySegment memory, int bits) {
         MemorySegment fields = memory;
         long width = bits;
         long mask = mask();
+
         for (int i = 0; i < count; i++) {
             long bit = indexes[i] * width;
             into[offset + i] = fields.get(Layouts.LONG, bit >>> 3) >>> (bit & 7) & mask;

@@ -17,7 +17,7 @@ import org.apache.lucene.util.Constants;
  */
 @SuppressWarnings("restricted")
 final class HugePages {
-    private static final long PAGE_BYTES = 2 << 20;
+    static final long PAGE_BYTES = 2 << 20;
     private static final int READ_AND_WRITE = 0x3;
     private static final int PRIVATE_AND_ANONYMOUS = 0x22;
     private static final int MADV_HUGEPAGE = 14;
@@ -41,20 +41,31 @@ final class HugePages {
     /**
      * Filled with zeros, and freed with the arena.
      *
+     * @param spare so many more bytes are given where they cost nothing until they are touched
+     *
      * @throws OutOfMemoryError if the system refuses
      */
-    static MemorySegment allocate(Arena arena, long size, int alignment) {
-        if (!Constants.LINUX || size < PAGE_BYTES) {
-            return arena.allocate(size, alignment);
+    static MemorySegment reserve(Arena arena, long least, long spare, int alignment) {
+        if (!Constants.LINUX) {
+            return arena.allocate(least, alignment);
         }
+        long size = least + spare;
+        // Only whole, aligned pages can be huge. Those that are never touched take no memory.
+        long mapped = (Math.ceilDiv(size, PAGE_BYTES) + 1) * PAGE_BYTES;
         var pages = (MemorySegment)
-                call(Libc.MMAP, MemorySegment.NULL, size, READ_AND_WRITE, PRIVATE_AND_ANONYMOUS, -1, 0L);
+                call(Libc.MMAP, MemorySegment.NULL, mapped, READ_AND_WRITE, PRIVATE_AND_ANONYMOUS, -1, 0L);
         if (pages.address() == FAILED) {
             throw new OutOfMemoryError("could not map " + size + " bytes");
         }
         // It is only advice, so a refusal does not matter.
-        call(Libc.MADVISE, pages, size, MADV_HUGEPAGE);
-        return pages.reinterpret(size, arena, freed -> call(Libc.MUNMAP, freed, size));
+        call(Libc.MADVISE, pages, mapped, MADV_HUGEPAGE);
+        return pages.reinterpret(mapped, arena, freed -> call(Libc.MUNMAP, freed, mapped))
+                .asSlice(-pages.address() & (PAGE_BYTES - 1), size);
+    }
+
+    /** What so many of the first bytes of a reservation take. */
+    static long touched(long bytes) {
+        return Constants.LINUX ? Math.ceilDiv(bytes, PAGE_BYTES) * PAGE_BYTES : bytes;
     }
 
     private static Object call(MethodHandle function, Object... arguments) {

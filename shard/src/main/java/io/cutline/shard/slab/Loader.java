@@ -32,7 +32,7 @@ public final class Loader implements AutoCloseable {
         this.homes = homes;
         piles = new AtomicReferenceArray<>(homes.slabs());
         for (int slab = 0; slab < piles.length(); slab++) {
-            piles.set(slab, new Pile(NativeMemory.forManyPieces(pool), new ConcurrentLinkedQueue<>()));
+            piles.set(slab, new Pile(new NativeMemory(pool, 0), new ConcurrentLinkedQueue<>()));
         }
     }
 

@@ -12,50 +12,57 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class NativeMemory implements AutoCloseable {
     private static final int LINE_BYTES = 64;
-    private static final long LARGEST_PAGE_BYTES = 2 << 20;
+
+    /** Pieces lie side by side in a stretch of addresses that is this many times what has been taken. It costs only what is used. */
+    private static final int STRETCH_FACTOR = 8;
+
+    private static final long MOST_SPARE_BYTES = 256 << 20;
 
     private final ChildPool pool;
-    private final boolean inPages;
-    private final Arena arena = Arena.ofShared();
+    private final long expectedBytes;
     private final AtomicInteger users = new AtomicInteger(1);
-    private MemorySegment spare = MemorySegment.NULL;
+
+    /** Null until it is needed, since to close one interrupts every thread. */
+    private Arena arena;
+
+    private MemorySegment stretch = MemorySegment.NULL;
+    private long usedOfStretch;
     private long bytes;
 
-    private NativeMemory(ChildPool pool, boolean inPages) {
+    /** @param expectedBytes if these are few, its first pieces are not worth huge pages */
+    NativeMemory(ChildPool pool, long expectedBytes) {
         this.pool = pool;
-        this.inPages = inPages;
-    }
-
-    static NativeMemory forFewPieces(ChildPool pool) {
-        return new NativeMemory(pool, false);
-    }
-
-    /** It cuts them from pages that go back to the system, which the C library's small blocks need not. */
-    static NativeMemory forManyPieces(ChildPool pool) {
-        return new NativeMemory(pool, true);
+        this.expectedBytes = expectedBytes;
     }
 
     /** Filled with zeros, and aligned to a line of the CPU's cache. */
     synchronized MemorySegment allocate(long size) {
-        long padded = Math.ceilDiv(Math.max(1, size), LINE_BYTES) * LINE_BYTES;
-        if (padded > spare.byteSize()) {
-            spare = take(inPages ? Math.max(padded, Math.min(bytes / 2, LARGEST_PAGE_BYTES)) : padded);
-        }
-        MemorySegment piece = spare.asSlice(0, size);
-        spare = spare.asSlice(padded);
-        return piece;
-    }
-
-    private MemorySegment take(long size) {
-        if (!pool.tryCharge(size)) {
-            throw new NoRoomException();
-        }
-        bytes += size;
+        arena = arena == null ? Arena.ofShared() : arena;
+        long padded = Math.ceilDiv(size, LINE_BYTES) * LINE_BYTES;
+        long all = Math.max(expectedBytes, bytes + padded);
         try {
-            return HugePages.allocate(arena, size, LINE_BYTES);
+            if (all < HugePages.PAGE_BYTES) {
+                charge(padded);
+                return arena.allocate(size, LINE_BYTES);
+            }
+            if (padded > stretch.byteSize() - usedOfStretch) {
+                stretch =
+                        HugePages.reserve(arena, padded, Math.min(STRETCH_FACTOR * all, MOST_SPARE_BYTES), LINE_BYTES);
+                usedOfStretch = 0;
+            }
+            charge(HugePages.touched(usedOfStretch + padded) - HugePages.touched(usedOfStretch));
+            usedOfStretch += padded;
+            return stretch.asSlice(usedOfStretch - padded, size);
         } catch (OutOfMemoryError _) {
             throw new NoRoomException();
         }
+    }
+
+    private void charge(long more) {
+        if (!pool.tryCharge(more)) {
+            throw new NoRoomException();
+        }
+        bytes += more;
     }
 
     synchronized long bytes() {
@@ -72,8 +79,14 @@ final class NativeMemory implements AutoCloseable {
         int left = users.decrementAndGet();
         assert left >= 0;
         if (left == 0) {
-            arena.close();
-            pool.release(bytes());
+            free();
         }
+    }
+
+    private synchronized void free() {
+        if (arena != null) {
+            arena.close();
+        }
+        pool.release(bytes);
     }
 }

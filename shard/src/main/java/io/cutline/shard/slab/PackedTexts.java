@@ -1,17 +1,37 @@
 package io.cutline.shard.slab;
 
-import java.lang.foreign.MemorySegment;
+/**
+ * Each byte of the texts takes only the bits that the column's alphabet needs, which halves most ids.
+ *
+ * @param starts for each 64 rows, where their letters start
+ * @param ends for each row, twice how far after that it ends, plus one if it is NULL
+ * @param letters positions in the alphabet
+ */
+record PackedTexts(BitFields starts, BitFields ends, BitFields letters, byte[] alphabet) implements Rows.Texts {
+    private long startInWord(int row) {
+        return (row & 63) == 0 ? 0 : ends.get(row - 1) >>> 1;
+    }
 
-/** @param bounds twice where each row starts, and then where the last ends. The end of a NULL row is odd */
-record PackedTexts(BitFields bounds, MemorySegment bytes) implements Rows.Texts {
     @Override
     public int length(int row) {
-        long end = bounds.get(row + 1);
-        return (end & 1) != 0 ? NULL : (int) ((end >>> 1) - (bounds.get(row) >>> 1));
+        long end = ends.get(row);
+        return (end & 1) != 0 ? NULL : (int) ((end >>> 1) - startInWord(row));
+    }
+
+    @Override
+    public long fetch(int row) {
+        return letters.get(starts.get(row >>> 6) + startInWord(row));
     }
 
     @Override
     public void copy(int row, byte[] into, int offset) {
-        MemorySegment.copy(bytes, Layouts.BYTE, bounds.get(row) >>> 1, into, offset, length(row));
+        long start = starts.get(row >>> 6) + startInWord(row);
+        int bits = letters.bits();
+        for (int i = 0, length = length(row); i < length; ) {
+            long some = letters.from(start + i);
+            for (int end = Math.min(length, i + Long.BYTES - 1); i < end; i++, some >>>= bits) {
+                into[offset + i] = alphabet[(int) some & ((1 << bits) - 1)];
+            }
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.shard.slab;
 import io.cutline.shard.column.Packing;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
 
 /**
  * The highest bits of a column, turned on their side: for each 64 rows, a long of their first bits, then one of their second, and
@@ -81,6 +82,15 @@ final class Planes {
         @SuppressWarnings("unused")
         private long fetched;
 
+        /** The rows of one word that its planes cannot decide. */
+        private long tied;
+
+        // Such rows, and the mask that each is of.
+        private int[] tiedRows = {};
+        private int[] tiedMasks = {};
+        private long[] tiedCodes = {};
+        private int tiedCount;
+
         Between(long low, long high, long flip) {
             this.low = low;
             this.high = high;
@@ -96,38 +106,61 @@ final class Planes {
                 sum += memory.get(Layouts.LONG, 8L * words[i] * planes);
             }
             fetched = sum;
+            tiedCount = 0;
             for (int i = 0; i < count; i++) {
-                long inside = masks[i];
-                if (hasLow) {
-                    inside = atLeast(low, words[i], inside);
+                tied = 0;
+                long inside = hasLow ? atLeast(low, words[i]) : -1;
+                inside &= hasHigh ? ~atLeast(high + 1, words[i]) : -1;
+                tied &= masks[i];
+                masks[i] &= (inside ^ flip) & ~tied;
+                if (tied != 0) {
+                    listTied(i, words[i]);
                 }
-                if (hasHigh) {
-                    inside ^= atLeast(high + 1, words[i], inside);
-                }
-                masks[i] &= inside ^ flip;
             }
+            settleTied(masks);
             for (int i = 0, end = column.hasNulls() ? count : 0; i < end; i++) {
                 masks[i] &= ~column.nullsOf(words[i]);
             }
         }
-    }
 
-    /** Those of some rows whose packed code is at least this. From the lowest plane up, each that differs overrules those before. */
-    private long atLeast(long bound, int word, long mask) {
-        long top = bound >>> shift;
-        long reaching = -1;
-        long differing = 0;
-        long at = 8L * word * planes;
-        for (int plane = 0; plane < planes; plane++) {
-            long bits = memory.get(Layouts.LONG, at + 8L * plane);
-            long differs = bits ^ -(top >>> plane & 1);
-            reaching = (bits & differs) | (reaching & ~differs);
-            differing |= differs;
+        /**
+         * Those of 64 rows whose highest bits are at least this code's. From the lowest plane up, each that differs overrules those before.
+         * It adds to {@link #tied}.
+         */
+        private long atLeast(long bound, int word) {
+            long top = bound >>> shift;
+            long reaching = -1;
+            long differing = shift == 0 ? -1 : 0;
+            long at = 8L * word * planes;
+
+            for (int plane = 0; plane < planes; plane++) {
+                long bits = memory.get(Layouts.LONG, at + 8L * plane);
+                long differs = bits ^ -(top >>> plane & 1);
+                reaching = (bits & differs) | (reaching & ~differs);
+                differing |= differs;
+            }
+            tied |= ~differing;
+            return reaching;
         }
-        for (long tied = shift == 0 ? 0 : mask & ~differing; tied != 0; tied &= tied - 1) {
-            long code = column.packed().get(word << 6 | Long.numberOfTrailingZeros(tied));
-            reaching ^= Long.compareUnsigned(code, bound) < 0 ? Long.lowestOneBit(tied) : 0;
+
+        private void listTied(int mask, int word) {
+            tiedRows = ArrayUtil.grow(tiedRows, tiedCount + Long.bitCount(tied));
+            tiedMasks = ArrayUtil.grow(tiedMasks, tiedRows.length);
+            for (long left = tied; left != 0; left &= left - 1) {
+                tiedMasks[tiedCount] = mask;
+                tiedRows[tiedCount++] = word << 6 | Long.numberOfTrailingZeros(left);
+            }
         }
-        return mask & reaching;
+
+        /** Reads the tied rows together, so that their cache misses overlap, and puts back those that pass. */
+        private void settleTied(long[] masks) {
+            tiedCodes = ArrayUtil.growNoCopy(tiedCodes, tiedCount);
+            column.packed().read(tiedRows, tiedCount, tiedCodes, 0);
+            for (int i = 0; i < tiedCount; i++) {
+                long inside = Long.compareUnsigned(tiedCodes[i] - low, high - low) <= 0 ? 1 : 0;
+                masks[tiedMasks[i]] |= ((inside ^ flip) & 1) << tiedRows[i];
+            }
+            tiedCount = 0;
+        }
     }
 }

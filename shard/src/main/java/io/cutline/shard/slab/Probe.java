@@ -14,6 +14,9 @@ public final class Probe {
 
     private static final int ENTRIES_AT_ONCE = 64;
 
+    /** It passes over so many words in turn, and jumps over more. */
+    private static final int FEW_WORDS = 32;
+
     /** Takes rows and their members' handles, and says whether to go on. It may change both arrays. */
     public interface Matches {
         boolean accept(int[] rows, int[] handles, int count);
@@ -163,6 +166,10 @@ public final class Probe {
         int before = -Long.bitCount(run.firsts(start >>> 6) & ~ours);
         for (int word = start >>> 6; (left | inside) != 0 && word <= last; word++) {
             long firsts = run.firsts(word);
+            if ((firsts | inside) == 0 && last - word > FEW_WORDS) {
+                word = run.nextWithFirsts(word);
+                firsts = run.firsts(word);
+            }
             ours &= firsts;
             long mask = Long.expand(left << 1 | inside, ours) - Long.expand(left, ours) - inside;
             inside = mask >>> 63;

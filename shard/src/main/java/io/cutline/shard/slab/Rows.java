@@ -25,15 +25,24 @@ public interface Rows {
         /** In bytes, or {@link #NULL}. */
         int length(int row);
 
+        /** Brings the row into the CPU's cache. What it gives means nothing. */
+        default long fetch(int row) {
+            return 0;
+        }
+
         /** The row is not NULL, and fits. */
         void copy(int row, byte[] into, int offset);
 
         /** As {@link io.cutline.shard.column.RowValues#readText}. */
         default int read(int[] rows, int count, Object[] into, int offset, IntPredicate admits) {
-            // In a loop of their own, so that the cache misses overlap.
+            // In loops of their own, so that the cache misses overlap.
             int[] lengths = new int[count];
             for (int i = 0; i < count; i++) {
                 lengths[i] = length(rows[i]);
+            }
+            long[] fetched = new long[count];
+            for (int i = 0; i < count; i++) {
+                fetched[i] = fetch(rows[i]);
             }
             byte[] utf8 = {};
             for (int i = 0; i < count; i++) {

@@ -3,6 +3,7 @@ package io.cutline.shard.slab;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.Codes;
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -23,6 +24,10 @@ final class Run {
     final MemorySegment directory;
     final MemorySegment firsts;
     private final int blocks;
+
+    /** The words of {@link #firsts} that are not 0, by which the rows of a long slot are passed over. */
+    private final BitSet wordsWithFirsts = new BitSet();
+
     private final NativeMemory memory;
     private final Map<Stored, Planes> planes = new ConcurrentHashMap<>();
     private final Map<Link, LinkedHomes> links = new ConcurrentHashMap<>();
@@ -34,6 +39,10 @@ final class Run {
         this.firsts = firsts;
         this.memory = memory;
         blocks = (int) (directory.byteSize() / (2 * Long.BYTES));
+
+        for (int word = table.size() / Long.SIZE; word >= 0; word--) {
+            wordsWithFirsts.set(word, firsts(word) != 0);
+        }
     }
 
     Table table() {
@@ -63,6 +72,11 @@ final class Run {
         return firsts.get(Layouts.LONG, 8L * word);
     }
 
+    /** The next word after this in which a slot starts. There is one. */
+    int nextWithFirsts(int word) {
+        return wordsWithFirsts.nextSetBit(word + 1);
+    }
+
     boolean hasRows(int slot) {
         return slot >>> 6 < blocks && (withRows(slot >>> 6) >>> slot & 1) != 0;
     }
@@ -80,7 +94,8 @@ final class Run {
         int word = (int) bounds >>> 6;
         int skip = Long.bitCount(withRows & ~(-1L << slot)) + Long.bitCount(firsts(word) & ~(-1L << bounds));
         while (skip >= Long.bitCount(firsts(word))) {
-            skip -= Long.bitCount(firsts(word++));
+            skip -= Long.bitCount(firsts(word));
+            word = nextWithFirsts(word);
         }
         return word << 6 | Long.numberOfTrailingZeros(Long.expand(1L << skip, firsts(word)));
     }
@@ -127,7 +142,7 @@ final class Run {
 
     /** Makes the aids that it lacks, and frees the links that are not among them. The caller has retained its memory. */
     void add(Aids aids, ChildPool pool, Runnable checkpoint) {
-        links.keySet().stream().filter(link -> !aids.links().contains(link)).forEach(this::drop);
+
         for (Stored column : aids.filtered()) {
             if (table.codes(column) != null && !planes.containsKey(column)) {
                 planes.put(column, Planes.of(table.codes(column), table.size(), memory, checkpoint));
@@ -138,11 +153,17 @@ final class Run {
                 links.put(link, follow(link, pool, checkpoint));
             }
         }
+        links.keySet().stream().filter(link -> !aids.links().contains(link)).forEach(this::drop);
     }
 
     private LinkedHomes follow(Link link, ChildPool pool, Runnable checkpoint) {
-        NativeMemory own = NativeMemory.forFewPieces(pool);
-        try {
+        NativeMemory own = new NativeMemory(pool, 0);
+        LinkedHomes earlier = links.keySet().stream()
+                .filter(link::succeeds)
+                .findAny()
+                .map(this::retain)
+                .orElse(null);
+        try (NativeMemory _ = earlier == null ? null : earlier.memory()) {
             var writer = new BitFields.Writer(table.size(), Integer.SIZE, own);
             int[] rows = new int[ROWS_AT_ONCE];
             long[] homes = new long[ROWS_AT_ONCE];
@@ -152,7 +173,12 @@ final class Run {
                 for (int i = 0; i < count; i++) {
                     rows[i] = from + i;
                 }
-                link.readHomes(table, rows, count, homes);
+                if (earlier == null) {
+                    link.readHomes(table, rows, count, homes);
+                } else {
+                    earlier.homes().read(rows, count, homes, 0);
+                    link.inherit(homes, count);
+                }
                 for (int i = 0; i < count; i++) {
                     writer.add(homes[i] + 1);
                 }

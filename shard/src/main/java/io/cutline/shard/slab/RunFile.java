@@ -25,8 +25,11 @@ record RunFile(Blobs blobs, List<Stored> columns) {
             put(table.seqNos(), out);
             for (Stored column : columns) {
                 if (column.isText()) {
-                    put(table.uncoded().get(column).bounds(), out);
-                    blobs.put(table.uncoded().get(column).bytes(), out);
+                    PackedTexts texts = table.uncoded().get(column);
+                    put(texts.starts(), out);
+                    put(texts.ends(), out);
+                    put(texts.letters(), out);
+                    blobs.put(MemorySegment.ofArray(texts.alphabet()), out);
                 } else {
                     put(table.codes(column), out);
                 }
@@ -37,7 +40,7 @@ record RunFile(Blobs blobs, List<Stored> columns) {
     }
 
     Run read(String name, ChildPool pool) throws IOException {
-        NativeMemory memory = NativeMemory.forFewPieces(pool);
+        NativeMemory memory = new NativeMemory(pool, blobs.bytesOf(name));
         try {
             return blobs.read(name, in -> {
                 Table table = new Table(
@@ -50,7 +53,13 @@ record RunFile(Blobs blobs, List<Stored> columns) {
                 for (Stored column : columns) {
                     if (column.isText()) {
                         table.uncoded()
-                                .put(column, new PackedTexts(getFields(in, memory), blobs.get(in, memory::allocate)));
+                                .put(
+                                        column,
+                                        new PackedTexts(
+                                                getFields(in, memory),
+                                                getFields(in, memory),
+                                                getFields(in, memory),
+                                                Blobs.getBytes(in)));
                     } else {
                         table.coded().put(column, getColumn(in, column.dictionary(), memory));
                     }

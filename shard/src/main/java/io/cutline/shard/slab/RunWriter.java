@@ -28,7 +28,7 @@ final class RunWriter extends IntroSorter {
     }
 
     Run write(List<Stored> columns, ChildPool pool) {
-        NativeMemory memory = NativeMemory.forFewPieces(pool);
+        NativeMemory memory = new NativeMemory(pool, (4 + 2L * columns.size()) * order.length);
         try {
             int[] starts = countBySlot();
             MemorySegment directory = memory.allocate(2L * Long.BYTES * (starts.length / Long.SIZE));

@@ -181,17 +181,19 @@ public final class Sought {
         private void listAliases() {
             int[] entries = new int[direct.count + 1];
             int found = 0;
-            // With no branch, so that the cache misses overlap.
+            // In a loop of their own, so that the cache misses overlap.
+            long[] chosen = new long[direct.count];
             for (int entry = 0; entry < direct.count; entry++) {
-                long some = direct.slots[entry] & aliases[direct.blocks[entry] - firstBlock];
+                chosen[entry] = direct.slots[entry] & aliases[direct.blocks[entry] - firstBlock];
+            }
+            for (int entry = 0; entry < direct.count; entry++) {
                 entries[found] = entry;
-                found += (int) ((some | -some) >>> 63);
+                found += (int) ((chosen[entry] | -chosen[entry]) >>> 63);
             }
             for (int i = 0; i < found; i++) {
                 int entry = entries[i];
                 int block = direct.blocks[entry] - firstBlock;
-                long all = direct.slots[entry];
-                addEach(block, all, all & aliases[block], direct.codes[entry], direct.firstPlaces[entry]);
+                addEach(block, direct.slots[entry], chosen[entry], direct.codes[entry], direct.firstPlaces[entry]);
             }
         }
 

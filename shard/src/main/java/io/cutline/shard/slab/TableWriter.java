@@ -1,5 +1,6 @@
 package io.cutline.shard.slab;
 
+import com.google.common.primitives.Bytes;
 import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.Packing;
 import java.lang.foreign.MemorySegment;
@@ -7,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 
 /** Copies picked rows into a {@link Table}, one column at a time. */
@@ -24,6 +26,7 @@ final class TableWriter {
     private final Runnable checkpoint;
     private final int[] some;
     private final long[] gathered;
+    private byte[] utf8 = {};
 
     /**
      * @param order for each row of the table, which of all the sources' picked rows it is
@@ -156,35 +159,61 @@ final class TableWriter {
 
     private PackedTexts packTexts(Stored column) {
         Rows.Texts[] texts = new Rows.Texts[sources.size()];
-        long allBytes = 0;
         for (int source = 0, at = 0; source < texts.length; source++) {
             Picked picked = sources.get(source);
             texts[source] = picked.source().texts(column);
             for (int i = 0; i < picked.count(); i++) {
-                pace(i);
                 values[at++] = (long) source << Integer.SIZE | picked.rows()[i];
-                allBytes += texts[source] == null ? 0 : Math.max(0, texts[source].length(picked.rows()[i]));
             }
         }
-        MemorySegment bytes = memory.allocate(allBytes);
-        var bounds = new BitFields.Writer(size + 1L, Packing.bitsFor(2 * allBytes + 1), memory);
-        bounds.add(0);
-        byte[] utf8 = {};
-        long used = 0;
-        for (int row = 0; row < size; row++) {
-            pace(row);
-            long where = values[order[row]];
-            Rows.Texts from = texts[(int) (where >>> Integer.SIZE)];
-            int length = from == null ? Rows.Texts.NULL : from.length((int) where);
-            if (length > 0) {
-                utf8 = ArrayUtil.growNoCopy(utf8, length);
-                from.copy((int) where, utf8, 0);
-                MemorySegment.copy(utf8, 0, bytes, Layouts.BYTE, used, length);
-                used += length;
+        boolean[] occurs = new boolean[1 << Byte.SIZE];
+        long allBytes = 0;
+        long mostInWord = 0;
+        for (long row = 0, wordStart = 0; row < size; row++) {
+            wordStart = row % Long.SIZE == 0 ? allBytes : wordStart;
+            for (int i = readText(texts, (int) row) - 1; i >= 0; i--, allBytes++) {
+                occurs[Byte.toUnsignedInt(utf8[i])] = true;
             }
-            bounds.add(2 * used + (length == Rows.Texts.NULL ? 1 : 0));
+            mostInWord = Math.max(mostInWord, allBytes - wordStart);
         }
-        return new PackedTexts(bounds.finish(), bytes);
+        byte[] alphabet = Bytes.toArray(IntStream.range(0, occurs.length)
+                .filter(letter -> occurs[letter])
+                .boxed()
+                .toList());
+        return packTexts(texts, alphabet, allBytes, mostInWord);
+    }
+
+    private PackedTexts packTexts(Rows.Texts[] texts, byte[] alphabet, long allBytes, long mostInWord) {
+        int[] positions = new int[1 << Byte.SIZE];
+        IntStream.range(0, alphabet.length)
+                .forEach(position -> positions[Byte.toUnsignedInt(alphabet[position])] = position);
+        var starts = new BitFields.Writer(size / Long.SIZE + 1L, Packing.bitsFor(allBytes), memory);
+        var ends = new BitFields.Writer(size, Packing.bitsFor(2 * mostInWord + 1), memory);
+        var letters = new BitFields.Writer(allBytes, Packing.bitsFor(Math.max(0, alphabet.length - 1)), memory);
+        for (long row = 0, used = 0, wordStart = 0; row < size; row++) {
+            if (row % Long.SIZE == 0) {
+                starts.add(wordStart = used);
+            }
+            int length = readText(texts, (int) row);
+            for (int i = 0; i < length; i++, used++) {
+                letters.add(positions[Byte.toUnsignedInt(utf8[i])]);
+            }
+            ends.add(2 * (used - wordStart) + (length == Rows.Texts.NULL ? 1 : 0));
+        }
+        return new PackedTexts(starts.finish(), ends.finish(), letters.finish(), alphabet);
+    }
+
+    /** Reads a row of the table into {@link #utf8}, and gives its length. */
+    private int readText(Rows.Texts[] bySource, int row) {
+        pace(row);
+        long where = values[order[row]];
+        Rows.Texts from = bySource[(int) (where >>> Integer.SIZE)];
+        int length = from == null ? Rows.Texts.NULL : from.length((int) where);
+        if (length > 0) {
+            utf8 = ArrayUtil.growNoCopy(utf8, length);
+            from.copy((int) where, utf8, 0);
+        }
+        return length;
     }
 
     private void pace(int row) {

@@ -15,6 +15,8 @@ import java.util.stream.LongStream;
 public final class TagTable {
     public static final int NO_TAG = -1;
 
+    private static final byte UNEVEN = -2;
+
     private final Link link;
     private final Homes homes;
 
@@ -27,6 +29,9 @@ public final class TagTable {
     private final int[] blockTags;
 
     private final int[] mixedTags;
+
+    /** By block, the one small tag of all its homes, {@link #NO_TAG} or {@link #UNEVEN}. This much stays in the CPU's cache. */
+    private final byte[] evenTags;
 
     /** For each member after the first of its key, the key's position and the member's tag. Sorted. */
     private final long[] repeats;
@@ -45,7 +50,7 @@ public final class TagTable {
                     : Arrays.stream(wanted.blocks, 0, wanted.count).max().orElse(-1);
             firstBlocks[slab + 1] = firstBlocks[slab] + last + 2;
         }
-        memory.add(12L * firstBlocks[homes.slabs()]);
+        memory.add(13L * firstBlocks[homes.slabs()]);
         present = new long[firstBlocks[homes.slabs()]];
         blockTags = new int[present.length];
         LongStream.Builder later = LongStream.builder();
@@ -56,7 +61,10 @@ public final class TagTable {
         }
         repeats = later.build().sorted().toArray();
         int mixed = 0;
+        evenTags = new byte[present.length];
         for (int block = 0; block < present.length; block++) {
+            boolean even = present[block] == -1 && blockTags[block] >= 0 && blockTags[block] <= Byte.MAX_VALUE;
+            evenTags[block] = (byte) (even ? blockTags[block] : present[block] == 0 ? NO_TAG : UNEVEN);
             if (blockTags[block] < 0) {
                 blockTags[block] = ~mixed;
                 mixed += Long.bitCount(present[block]);
@@ -116,16 +124,29 @@ public final class TagTable {
      */
     public void read(SlabView view, Rows source, int[] rows, int count, long[] positions, int[] matched, int[] tags) {
         readHomes(view, source, rows, count, positions, matched);
-        int lastSlab = homes.slabs() - 1;
-        int found = 0;
+        int last = evenTags.length - 1;
+        int uneven = 0;
         for (int i = 0; i < count; i++) {
             int home = (int) positions[i];
-            int slab = Math.min(homes.slabOf(home), lastSlab);
+            int slab = homes.slabOf(Math.max(home, 0));
             int block = Math.min(firstBlocks[slab] + (homes.slotOf(home) >>> 6), firstBlocks[slab + 1] - 1);
-            positions[i] = block << 6 | (home & 63);
-            tags[i] = NO_TAG;
-            matched[found] = i;
-            found += (int) (present[block] >>> home) & ~home >>> 31;
+            positions[i] = Math.max(block, (home >> 31) & last) << 6 | (home & 63);
+        }
+        for (int i = 0; i < count; i++) {
+            tags[i] = evenTags[(int) positions[i] >>> 6];
+        }
+        for (int i = 0; i < count; i++) {
+            matched[uneven] = i;
+            uneven += (tags[i] - NO_TAG) >>> 31;
+        }
+        for (int n = 0; n < uneven; n++) {
+            int position = (int) positions[matched[n]];
+            tags[matched[n]] = ((int) (present[position >>> 6] >>> position) & 1) + NO_TAG;
+        }
+        int found = 0;
+        for (int n = 0; n < uneven; n++) {
+            matched[found] = matched[n];
+            found += tags[matched[n]] - NO_TAG;
         }
         for (int n = 0; n < found; n++) {
             tags[matched[n]] = blockTags[(int) positions[matched[n]] >>> 6];

@@ -1,0 +1,491 @@
+package io.cutline.shard.projection;
+
+import static io.cutline.shard.projection.MadeUpData.NONE;
+
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Priority;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.ShardStore;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.Morsels;
+import io.cutline.shard.join.NumberSource;
+import io.cutline.shard.numbering.Extent;
+import io.cutline.shard.numbering.NumberSet;
+import io.cutline.shard.numbering.Renumbering;
+import io.cutline.shard.numbering.Spelling;
+import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.projection.MadeUpJoins.Kind;
+import io.cutline.shard.projection.MadeUpJoins.Query;
+import io.cutline.shard.scan.IndexedJoins;
+import io.cutline.shard.slab.Aids;
+import io.cutline.shard.slab.KeyIds;
+import io.cutline.shard.slab.LearntNumbers;
+import io.cutline.shard.slab.Loader;
+import io.cutline.shard.slab.LooseRows;
+import io.cutline.shard.slab.Rewrite;
+import io.cutline.shard.slab.RowName;
+import io.cutline.shard.slab.Slabs;
+import io.cutline.shard.slab.Stored;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * What a worker pays for Harborline's joins at the real size: 286 million orders in 34 shards, against 60 million suppliers that have
+ * had an hour of writes since they were numbered. The slabs are filled straight from the generator, and ten minutes of writes lie
+ * beside their runs. All else is a node's own code, from learning the numbers to the batches that operators would take. Every answer
+ * is checked against plain loops.
+ *
+ * <p>It needs a heap of 14 GB and 7 GB beside that. {@code -Dscale=10} shrinks it, {@code -Dunordered=true} numbers in no useful
+ * order, {@code -Ddrift} gives the minutes of supplier writes, {@code -Dunaided=true} also times runs without their aids, and {@code -Dfolder} also times saving there and reading back.
+ */
+final class JoinIndexBenchmark {
+    private static final UUID INDEX = new UUID(1, 1);
+    private static final int SHARDS = 34;
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    /** It has no rows of its own, and only says how far it has been written. */
+    private static final class HollowShard implements InvocationHandler {
+        private final ShardStore.Settings settings;
+        private final LiveShard live = (LiveShard)
+                Proxy.newProxyInstance(LiveShard.class.getClassLoader(), new Class<?>[] {LiveShard.class}, this);
+        private final AtomicLong seqNo = new AtomicLong(MadeUpData.ORDERS / SHARDS);
+
+        HollowShard(int number) {
+            settings = new ShardStore.Settings(INDEX, number, number, Integer.MAX_VALUE);
+        }
+
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] arguments) {
+            return switch (method.getName()) {
+                case "settings" -> settings;
+                case "maxSeqNo", "count" -> seqNo.get();
+                case "floorSeqNo" -> 0L;
+                case "openReader" -> new Shard.Opened.Ready(reader((long) arguments[0]));
+                case "isClosed" -> false;
+                case "hashCode" -> settings.shard();
+                case "equals" -> proxy == arguments[0];
+                default -> null;
+            };
+        }
+
+        ShardReader reader(long at) {
+            return new PartsReader(live, at, List.of(), () -> {});
+        }
+    }
+
+    private record Request(Query query, List<IndexJoin> joins, long digest) {}
+
+    private record Written(long name, int status) {}
+
+    private final List<HollowShard> shards =
+            IntStream.range(0, SHARDS).mapToObj(HollowShard::new).toList();
+    private final List<LiveShard> live =
+            shards.stream().map(shard -> shard.live).toList();
+    private final MadeUpOrigin suppliers =
+            timed("making suppliers", () -> MadeUpData.suppliers(MadeUpJoins.COLUMNS.get(0)));
+    private final MadeUpOrigin buyers = MadeUpData.buyers(MadeUpJoins.COLUMNS.get(2));
+    private final Crew crew = new Crew(CORES, () -> {});
+    private final Map<Integer, Written> written = new HashMap<>();
+    private final int[] idOfDomain = new int[MadeUpData.DOMAINS];
+    private Workshop workshop = newWorkshop();
+    private Projections projections = new Projections(
+            workshop.mode(),
+            1,
+            workshop.cache(),
+            workshop.pool(),
+            live,
+            workshop.helper(),
+            workshop.builders(),
+            () -> 0);
+    private Demand demand;
+    private Slabs slabs;
+    private List<ShardReader> cut = readers();
+    private int writes;
+
+    public static void main(String[] arguments) throws IOException {
+        new JoinIndexBenchmark().run();
+    }
+
+    /** Nothing is done in its background. */
+    private Workshop newWorkshop() {
+        MemoryPool pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 7L << 30));
+        return new Workshop(
+                ProjectionMode.AUTO,
+                1,
+                new ColumnCache(pool),
+                pool.child(MemoryUse.PROJECTIONS),
+                live,
+                _ -> {},
+                new Projections.Builders(_ -> {}, _ -> {}),
+                () -> 0);
+    }
+
+    private void run() throws IOException {
+        List<List<IndexJoin>> joins = timed(
+                "choosing keys",
+                () -> MadeUpJoins.ALL.stream()
+                        .map(query -> query.joins(suppliers, buyers))
+                        .toList());
+        timed("learning the numbers, and spelling them", () -> learn(joins));
+        timed("making orders, and building the slabs", this::build);
+        IntStream.range(0, MadeUpData.ORDER_WRITES).forEach(_ -> write());
+        cut = readers();
+        BitSet isWritten = new BitSet();
+        written.keySet().forEach(isWritten::set);
+        long[] digests = timed(
+                "plain loops",
+                () -> MadeUpJoins.byPlainLoops(
+                        suppliers,
+                        joins,
+                        MadeUpData.ORDERS + writes,
+                        order -> isWritten.get(order)
+                                ? written.get(order).status()
+                                : order < MadeUpData.ORDERS ? MadeUpData.status(order) : NONE));
+        IntStream.range(0, 2)
+                .forEach(_ -> demand.keeper.projection().orElseThrow().advance());
+        IntStream.range(0, MadeUpData.ORDER_WRITES / 300).forEach(_ -> write());
+        List<Request> requests = IntStream.range(0, digests.length)
+                .mapToObj(i -> new Request(MadeUpJoins.ALL.get(i), joins.get(i), digests[i]))
+                .toList();
+        if (Boolean.getBoolean("unaided")) {
+            measure("without planes or stored homes", requests);
+        }
+        timed("planes and stored homes", () -> {
+            demand.wanted.links().forEach(Learner::renewLink);
+            demand.keeper.aid(crew);
+            return slabs;
+        });
+        print(
+                "%,d orders: %,d MB outside the heap, %,d of dictionaries, %,d of numbers, %,d of homes and writes",
+                MadeUpData.ORDERS,
+                slabs.offHeapBytes() >> 20,
+                workshop.cache().dictionaryBytes() >> 20,
+                (demand.learner.heapBytes()
+                                + demand.wanted.links().stream()
+                                        .mapToLong(Learner::heapBytes)
+                                        .sum())
+                        >> 20,
+                demand.keeper.projection().orElseThrow().heapBytes() >> 20);
+        measure("as a node has it", requests);
+
+        mix(100, requests, () -> {});
+        mix(150, requests, () -> {});
+        mix(100, requests, this::renumber);
+        if (System.getProperty("folder") != null) {
+            saveAndRead(Path.of(System.getProperty("folder")).resolve("join-index"));
+        }
+    }
+
+    private List<ShardReader> readers() {
+        return shards.stream().map(shard -> shard.reader(shard.seqNo.get())).toList();
+    }
+
+    private Optional<Morsels> open(Query query, List<IndexJoin> joins) {
+        return new IndexedJoins(projections, workshop.cache(), (_, _) -> {})
+                .scanner(INDEX, query.spec(), joins, _ -> {})
+                .open(cut, 0, joins.getFirst().size(), _ -> {});
+    }
+
+    private <T> CompletableFuture<List<Optional<T>>> answer(
+            List<NumberSource.Range> ranges, BiFunction<MadeUpOrigin, NumberSource.Range, T> each) {
+        MadeUpOrigin origin = ranges.getFirst().name().index().equals(suppliers.origin.index()) ? suppliers : buyers;
+        return CompletableFuture.completedFuture(ranges.parallelStream()
+                .map(range -> Optional.of(each.apply(origin, range)))
+                .toList());
+    }
+
+    private Demand learn(List<List<IndexJoin>> joins) {
+        projections.learnFrom(new NumberSource() {
+            @Override
+            public CompletableFuture<List<Optional<Spelling>>> spell(List<Range> ranges) {
+                return answer(ranges, MadeUpOrigin::spell);
+            }
+
+            @Override
+            public CompletableFuture<List<Optional<Renumbering>>> renumbering(List<Range> ranges) {
+                return answer(ranges, MadeUpOrigin::renumbering);
+            }
+        });
+        IntStream.range(0, joins.size()).forEach(i -> open(MadeUpJoins.ALL.get(i), joins.get(i)));
+        demand = projections.joinIndicesOf(INDEX).getFirst();
+        List<IndexJoin> both =
+                joins.stream().filter(some -> some.size() > 1).findFirst().orElseThrow();
+        demand.wanted.links().forEach(learner -> learn(learner, both.getLast()));
+        Arrays.fill(idOfDomain, KeyIds.NONE);
+        for (LearntNumbers numbers : learn(demand.learner, both.getFirst())) {
+            int[] domains = suppliers.keys[numbers.name().shard()];
+            IntStream.range(0, numbers.count())
+                    .filter(number -> domains[number] != NONE)
+                    .forEach(number -> idOfDomain[domains[number]] = numbers.id(number));
+        }
+        return demand;
+    }
+
+    private static List<LearntNumbers> learn(Learner learner, IndexJoin join) {
+        List<Extent> extents = join.sets().stream().map(NumberSet::extent).toList();
+        List<LearntNumbers> learnt = learner.notice(extents);
+        if (!learner.await(learnt, extents, true)) {
+            throw new IllegalStateException("the numbers were not learnt");
+        }
+        return learnt;
+    }
+
+    private Slabs build() {
+        List<Stored> columns = demand.wanted.columns();
+        MadeUpData.STATUSES.forEach(columns.getLast().dictionary()::intern);
+        Projection projection = demand.keeper.create(MadeUpData.ORDERS);
+        slabs = projection.slabs();
+        List<Member> members = live.stream()
+                .map(shard -> new Member(shard.settings().shard(), shard, columns, shard.maxSeqNo()))
+                .toList();
+        try (Loader loader = slabs.loader()) {
+            crew.forEach(SHARDS, shard -> {
+                LooseRows rows = new LooseRows(columns);
+                for (int order = shard; order < MadeUpData.ORDERS; order += SHARDS) {
+                    add(order, nameOf(order), MadeUpData.status(order), rows);
+                    if (loader.isEnough(rows) || order + SHARDS >= MadeUpData.ORDERS) {
+                        loader.add(rows, crew.checkpoint());
+                        rows.clear();
+                    }
+                }
+            });
+            print("gathered: %,d MB", workshop.pool().usedBytes() >> 20);
+            Rewrite rewrite = projection.settle(members, Aids.NONE, crew.checkpoint());
+            timed(
+                    "of which sorting",
+                    () -> crew.atMost(slabs.loadsAtOnce(loader)).map(slabs.count(), slab -> {
+                        slabs.load(slab, rewrite, loader);
+                        return slab;
+                    }));
+        }
+        projection.welcome(members);
+        demand.keeper.replace(projection);
+        return slabs;
+    }
+
+    private static long nameOf(int loadedOrder) {
+        return RowName.of(loadedOrder % SHARDS, loadedOrder / SHARDS);
+    }
+
+    private int keyOf(int order) {
+        int domain = MadeUpData.domain(order);
+        if (domain != NONE && idOfDomain[domain] == KeyIds.NONE) {
+            idOfDomain[domain] = demand.learner.ids().intern(MadeUpData.spell(domain));
+        }
+        return domain == NONE ? KeyIds.NONE : idOfDomain[domain];
+    }
+
+    private void add(int order, long name, int status, LooseRows rows) {
+        int key = keyOf(order);
+        if (key != KeyIds.NONE) {
+            int row = rows.add(key, name);
+            rows.set(row, 0, MadeUpData.amount(order));
+            rows.set(row, 1, MadeUpData.buyer(order));
+            rows.set(row, 2, MadeUpData.time(order));
+            rows.set(row, 3, status);
+        }
+    }
+
+    /** A new order, a delete or an update, in the workload's shares. */
+    private void write() {
+        int n = writes++;
+        int lot = MadeUpData.below(95, n, 23);
+        int newest = MadeUpData.ORDERS + n;
+        int order = lot < 35
+                ? newest
+                : newest - 1 - MadeUpData.below(lot >= 70 && lot < 90 ? MadeUpData.ORDERS / 20 : newest, n, 24);
+        long at = shards.get(order % SHARDS).seqNo.incrementAndGet();
+        Written now =
+                new Written(RowName.of(order % SHARDS, at), lot >= 35 && lot < 70 ? NONE : MadeUpData.status(newest));
+        Written old = Objects.requireNonNullElse(
+                written.put(order, now), new Written(nameOf(order), order < MadeUpData.ORDERS ? 0 : NONE));
+        if (old.status() != NONE && keyOf(order) != KeyIds.NONE) {
+            slabs.end(keyOf(order), old.name(), at);
+        }
+        if (now.status() != NONE) {
+            LooseRows row = new LooseRows(demand.wanted.columns());
+            add(order, now.name(), now.status(), row);
+            slabs.add(row);
+        }
+    }
+
+    /** On as many threads as the caller's task can have. */
+    private void answer(Request request) {
+        LongAdder digest = new LongAdder();
+        try (Morsels morsels = open(request.query(), request.joins()).orElseThrow()) {
+            CpuScheduler.forEach(
+                    morsels.count(),
+                    morsel -> morsels.scan(morsel, Optional.empty(), batch -> {
+                        digest.add(digestOf(batch));
+                        return true;
+                    }));
+        }
+        if (digest.sum() != request.digest()) {
+            throw new AssertionError("a wrong answer to " + request.query());
+        }
+    }
+
+    private static long digestOf(Batch batch) {
+        long[] tags = ((LongVector) batch.column(0)).values();
+        long[] amounts = batch.columns().size() > 1 ? ((LongVector) batch.column(1)).values() : new long[tags.length];
+        long sum = 0;
+        for (int row = 0; row < batch.rows(); row++) {
+            sum += MadeUpJoins.digest(tags[row], amounts[row]);
+        }
+        return sum;
+    }
+
+    /** Between two runs of a query come all the others, so the CPU's caches are cold for it. The first seconds are not counted. */
+    private void measure(String what, List<Request> requests) {
+        Map<Kind, DoubleSummaryStatistics> millis = new EnumMap<>(Kind.class);
+        List<Request> shuffled = new ArrayList<>(requests);
+        Collections.shuffle(shuffled, new SplittableRandom(1));
+        for (long start = System.nanoTime(); System.nanoTime() - start < 8e9; ) {
+            shuffled.forEach(this::answer);
+        }
+        for (int round = 0; round < 2; round++) {
+            for (Request request : shuffled) {
+                long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                answer(request);
+
+                millis.computeIfAbsent(request.query().kind(), _ -> new DoubleSummaryStatistics())
+                        .accept((ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start) / 1e6);
+            }
+        }
+        print(
+                "CPU-ms, mean (most), %s: %s",
+                what,
+                millis.entrySet().stream()
+                        .map(kind -> "%s %.1f (%.0f)"
+                                .formatted(
+                                        kind.getKey(),
+                                        kind.getValue().getAverage(),
+                                        kind.getValue().getMax()))
+                        .collect(Collectors.joining(", ")));
+    }
+
+    /** An open loop of the workload's mix for ten seconds, beside its writes. {@code latest} and {@code buyer} read no slab. */
+    private void mix(int joinsPerSecond, List<Request> requests, Runnable meanwhile) {
+        Map<Kind, List<Request>> byKind = requests.stream()
+                .collect(Collectors.groupingBy(request -> request.query().kind()));
+        double[] shares = {0.25, 0.40, 0.45, 0.469, 0.549, 1};
+        Executor tasks = new CpuScheduler(CORES).executor(Priority.NORMAL);
+        RandomGenerator random = new SplittableRandom(joinsPerSecond);
+        List<CompletableFuture<Long>> latencies = new ArrayList<>();
+        CompletableFuture<Void> beside = CompletableFuture.runAsync(meanwhile);
+        long start = System.nanoTime();
+        double cpuBefore = cpuSeconds();
+        for (long due = start;
+                due - start < 10e9 || !beside.isDone();
+                due += (long) (random.nextExponential() * 1e9 / joinsPerSecond)) {
+            Kind kind = Kind.values()[MadeUpData.draw(shares, random.nextDouble())];
+            Request request =
+                    byKind.get(kind).get(random.nextInt(byKind.get(kind).size()));
+            long planned = due;
+            IntStream.range(0, MadeUpData.ORDER_WRITES / 600 / joinsPerSecond).forEach(_ -> write());
+            LockSupport.parkNanos(due - System.nanoTime());
+            if (kind != Kind.EXPORT) {
+                latencies.add(CompletableFuture.runAsync(() -> answer(request), tasks)
+                        .thenApply(_ -> System.nanoTime() - planned));
+            }
+        }
+        long[] nanos =
+                latencies.stream().mapToLong(CompletableFuture::join).sorted().toArray();
+        beside.join();
+        print(
+                "%d joins a second on %d cores: %.2f busy, p50 %.1f ms, p99 %.1f, most %.1f",
+                joinsPerSecond,
+                CORES,
+                (cpuSeconds() - cpuBefore) * 1e9 / (System.nanoTime() - start),
+                nanos[nanos.length / 2] / 1e6,
+                nanos[nanos.length * 99 / 100] / 1e6,
+                nanos[nanos.length - 1] / 1e6);
+    }
+
+    /** The queries go on asking in the old epoch, which is then the slow way. */
+    private void renumber() {
+        suppliers.renumber(0);
+        learn(demand.learner, suppliers.select(0, (_, _, _) -> NONE, false, IndexJoin.Match.PAIRS));
+        timed("rewriting the largest slab for a new epoch, beside these joins", () -> {
+            demand.keeper.tidy(crew.checkpoint());
+            return slabs;
+        });
+    }
+
+    private void saveAndRead(Path folder) throws IOException {
+        try {
+            try (Save save = new Save(workshop, folder, Map.of(), crew.checkpoint())) {
+                timed("saving", () -> save.write(List.of(demand), List.of(), true));
+            }
+            projections.close();
+            projections = null;
+            demand = null;
+            slabs = null;
+            workshop = newWorkshop();
+            System.gc();
+            timed("reading back", () -> Restore.read(workshop, INDEX, folder, crew))
+                    .close();
+        } finally {
+            IOUtils.rm(folder);
+        }
+    }
+
+    private static <T> T timed(String what, IOSupplier<T> work) {
+        long start = System.nanoTime();
+        double cpuBefore = cpuSeconds();
+        try {
+            return work.get();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            print("%s: %.1f s, %.1f CPU-s", what, (System.nanoTime() - start) / 1e9, cpuSeconds() - cpuBefore);
+        }
+    }
+
+    private static double cpuSeconds() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private static void print(String format, Object... values) {
+        System.out.println(String.format(Locale.ROOT, format, values));
+    }
+}
