@@ -326,6 +326,7 @@ public final class ClusterNode implements AutoCloseable {
                     .copy()
                     .completeOnTimeout(null, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
                     .join();
+            shardStore.saveJoinIndicesUntil(deadline);
             replicaManager.closeForGood();
             closeAll(parts);
         }

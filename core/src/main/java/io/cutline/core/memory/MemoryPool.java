@@ -54,7 +54,8 @@ public final class MemoryPool {
             case SQL_REQUESTS -> new Share(percent, 9 * percent / 2);
             case HTTP_REQUESTS -> new Share(8 * percent, 18 * percent);
             case WRITES -> new Share(6 * percent, MOST_WRITE_BYTES);
-            case OFF_HEAP_COLUMNS, PROJECTIONS -> new Share(offHeap / 3, offHeap);
+            case OFF_HEAP_COLUMNS -> new Share(offHeap / 8, offHeap);
+            case PROJECTIONS -> new Share(offHeap / 3, offHeap);
         });
     }
 

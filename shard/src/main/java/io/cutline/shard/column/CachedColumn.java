@@ -33,6 +33,7 @@ public final class CachedColumn {
     private ChainedPostings.Builder postingsBuilder;
     private volatile long chargedBytes;
     private boolean released;
+    private volatile boolean isOffHeap;
 
     CachedColumn(ColumnCache cache, SharedField field, ColumnSource source) {
         this.cache = cache;
@@ -175,6 +176,7 @@ public final class CachedColumn {
     synchronized void moveOffHeap(OffHeapCache offHeapCache) {
         if (codes != null && source.isSealed() && !released && offHeapCache.hasRoomFor(chargedBytes)) {
             codes = codes.offHeap(offHeapCache);
+            isOffHeap = true;
             postings = postings instanceof SortedPostings sorted ? sorted.offHeap(offHeapCache) : postings;
             charge();
         }
@@ -202,6 +204,7 @@ public final class CachedColumn {
 
     synchronized void evict() {
         avoidableRows.set(0);
+        isOffHeap = false;
         codes = null;
         postings = null;
         codesBuilder = null;
@@ -213,6 +216,10 @@ public final class CachedColumn {
         long bytes = released || codes == null ? 0 : codes.bytes() + (postings == null ? 0 : postings.bytes());
         cache.recharge(this, chargedBytes, bytes);
         chargedBytes = bytes;
+    }
+
+    boolean isOffHeap() {
+        return isOffHeap;
     }
 
     SharedField field() {

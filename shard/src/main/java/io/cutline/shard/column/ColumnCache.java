@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 public final class ColumnCache {
     private static final int TICKS_BETWEEN_SWEEPS = 60;
     private static final int TICKS_UNTIL_IDLE = 3600;
+    private static final int TICKS_VACATED = 600;
     private static final int SMALL_DICTIONARY = 1024;
 
     /** Until columns take more than one part in this many of the budget, even those that small projections replace are kept, to fall back on. */
@@ -55,6 +56,8 @@ public final class ColumnCache {
 
     /** Whether columns have ever outgrown {@link #SPARE_SHARE}. For the thread that sweeps. */
     private boolean crowded;
+
+    private volatile long vacatedAtTick = -TICKS_VACATED;
 
     private record FieldName(UUID index, Column column) {}
 
@@ -191,9 +194,22 @@ public final class ColumnCache {
         chargeProjections(-bytes);
     }
 
+    /**
+     * Drops the columns that are off the heap, if they take more than their guarantee, and moves none there for a while. A join index needs
+     * the room more, and has it once the collector has run.
+     */
+    public void vacateOffHeap() {
+        if (offHeapCache.exceedsGuarantee()) {
+            vacatedAtTick = tick();
+            offHeapCache.giveWay(true);
+            columns.stream().filter(CachedColumn::isOffHeap).toList().forEach(CachedColumn::evict);
+        }
+    }
+
     /** Lets a second pass. */
     public void advance() {
         long now = tick.incrementAndGet();
+        offHeapCache.giveWay(now - vacatedAtTick < TICKS_VACATED);
 
         boolean sweeps = now % TICKS_BETWEEN_SWEEPS == 0;
         boolean hasRoom = hasRoomToSpeculate(0);

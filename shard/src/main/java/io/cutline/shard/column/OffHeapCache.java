@@ -13,6 +13,7 @@ final class OffHeapCache {
     private static final Cleaner CLEANER = Cleaner.create();
 
     private final ChildPool pool;
+    private volatile boolean givingWay;
 
     OffHeapCache(ChildPool pool) {
         this.pool = pool;
@@ -23,8 +24,17 @@ final class OffHeapCache {
         return pool.usedBytes();
     }
 
+    /** While it does, it has no room. */
+    void giveWay(boolean does) {
+        givingWay = does;
+    }
+
+    boolean exceedsGuarantee() {
+        return bytes() > pool.guaranteedBytes();
+    }
+
     boolean hasRoomFor(long moreBytes) {
-        return bytes() + moreBytes <= pool.allowanceBytes();
+        return !givingWay && bytes() + moreBytes <= pool.allowanceBytes();
     }
 
     /** The buffer is little-endian. */

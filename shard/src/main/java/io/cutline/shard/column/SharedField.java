@@ -50,6 +50,11 @@ public final class SharedField {
         }
     }
 
+    /** New segments need none, until a scan lacks them again: a projection has taken their place. */
+    public void doWithoutPostings() {
+        wantsPostings = false;
+    }
+
     /** Null unless the column is text. */
     public Dictionary dictionary() {
         return dictionary;

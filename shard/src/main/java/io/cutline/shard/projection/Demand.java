@@ -1,5 +1,6 @@
 package io.cutline.shard.projection;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.shard.ProjectionMode;
@@ -56,6 +57,8 @@ final class Demand {
 
     /** Well under the age of a cut, so that a busy projection stays ahead of the cuts and no scan waits while it follows. */
     private static final long FOLLOW_EVERY_NANOS = Duration.ofMillis(100).toNanos();
+
+    private static final Duration LOOK_UP_EVERY = Duration.ofMillis(100);
 
     final UUID index;
     final SharedField key;
@@ -178,7 +181,18 @@ final class Demand {
     }
 
     /** Runs work that no other may rewrite slabs beside. */
-    void alone(Runnable work) {
+    void alone(Runnable whileWaiting, Runnable work) {
+        while (!Uninterruptibles.tryLockUninterruptibly(working, LOOK_UP_EVERY)) {
+            whileWaiting.run();
+        }
+        try {
+            alone(work);
+        } finally {
+            working.unlock();
+        }
+    }
+
+    private void alone(Runnable work) {
         working.lock();
         try {
             work.run();
@@ -240,9 +254,13 @@ final class Demand {
         keeper.projection().ifPresent(Projection::advance);
         if (keeper.projection().filter(Projection::isOverfull).isPresent()) {
             drop();
+            scansSinceBuild.set(0);
         }
         charge();
         schedule();
+        if (keeper.projection().isPresent()) {
+            key.doWithoutPostings();
+        }
         if (scheduled || keeper.projection().isPresent()) {
             Stream.concat(Stream.of(key), wanted.fields().stream())
                     .forEach(field -> field.projectedAt(workshop.tick(), rows));

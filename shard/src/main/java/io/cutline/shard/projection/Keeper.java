@@ -37,9 +37,10 @@ final class Keeper {
     private static final int BYTES_PER_ROW = 7;
 
     private static final int BYTES_PER_CODE = 3;
-    private static final int BYTES_PER_TEXT = 14;
+    private static final int BYTES_PER_TEXT = 8;
 
     private static final int TICKS_AFTER_FAILURE = 30;
+    private static final int TICKS_AFTER_OVERRUN = 4;
     private static final int QUIET_BUILD_TICKS = 5;
 
     private final Workshop workshop;
@@ -176,7 +177,12 @@ final class Keeper {
             }
             replace(fresh);
         }
-        if (workshop.tick() - startTick > QUIET_BUILD_TICKS) {
+        if (columns.equals(wanted.columns())
+                && lacksRows(shards.stream().filter(shard -> !shard.isClosed()).toList())) {
+            // A shard has left again, since its writes came faster than they could be followed.
+            projection().filter(built -> built.members().isEmpty()).ifPresent(_ -> replace(null));
+            rest(TICKS_AFTER_OVERRUN * (1 + workshop.tick() - startTick));
+        } else if (workshop.tick() - startTick > QUIET_BUILD_TICKS) {
             LOG.info(
                     "Built a projection of {} rows by {} in {} s: {} MB",
                     rows,
@@ -243,6 +249,10 @@ final class Keeper {
 
     private void requireRoom(long bytes) {
         if (!workshop.pool().makeRoom(bytes)) {
+            if (learner != null
+                    && bytes < workshop.pool().limitBytes() - workshop.pool().usedBytes()) {
+                workshop.cache().vacateOffHeap();
+            }
             throw new NoRoomException();
         }
     }

@@ -306,12 +306,11 @@ public final class Learner {
                 .max(Comparator.comparingLong(lesson -> lesson.numbers.name().epoch()));
     }
 
-    /** Whether it is in the middle of an epoch that no earlier one of the same shard stands in for. */
+    /** Whether it has yet to finish an epoch that no earlier one of the same shard stands in for. */
     synchronized boolean isStarting() {
-        return round != null
-                && byShard.stream()
-                        .anyMatch(lessons ->
-                                !lessons.isEmpty() && lessons.stream().noneMatch(lesson -> lesson.numbers.isWhole()));
+        return byShard.stream()
+                .anyMatch(lessons ->
+                        !lessons.isEmpty() && lessons.stream().noneMatch(lesson -> lesson.numbers.isWhole()));
     }
 
     /** Whether it has had no room for some keys. It then learns no more. */

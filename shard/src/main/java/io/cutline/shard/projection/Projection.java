@@ -54,7 +54,7 @@ final class Projection implements AutoCloseable {
     private static final int ROWS_PER_LARGE_SLAB = 1 << 22;
     private static final int MANY_SLABS = 64;
 
-    /** In a join index, one row in this many is expected to have such a key. */
+    /** In a join index, one row in this many is expected to have such a key, though all may. */
     private static final int ROWS_PER_UNNUMBERED = 1024;
 
     /** It is laid out afresh once it would get this many times as many slabs. */
@@ -88,7 +88,9 @@ final class Projection implements AutoCloseable {
     /** @param originShards 0 if it has no origin */
     static int unnumberedSlabs(long allRows, int originShards) {
         long rows = originShards == 0 ? allRows : allRows / ROWS_PER_UNNUMBERED;
-        return (int) Math.max(Math.clamp(rows / ROWS_PER_SMALL_SLAB, 1, MANY_SLABS), rows / ROWS_PER_LARGE_SLAB);
+        return (int) Math.max(
+                Math.clamp(rows / ROWS_PER_SMALL_SLAB, 1, MANY_SLABS),
+                allRows / (originShards == 0 ? ROWS_PER_LARGE_SLAB : 4 * ROWS_PER_LARGE_SLAB));
     }
 
     boolean isOutgrownBy(long rows) {
@@ -275,7 +277,7 @@ final class Projection implements AutoCloseable {
                 .distinct()
                 .sorted(Comparator.comparing(column -> column.field().column().name()))
                 .toList();
-        return new Rewrite(columns, settled, aids, checkpoint);
+        return new Rewrite(columns, settled, crowded, aids, checkpoint);
     }
 
     /** The number at which a shard should join, if no reader says. */

@@ -159,6 +159,11 @@ public final class Projections implements AutoCloseable {
         saved = Optional.of(new SavedJoins(workshop, this, folder, saver));
     }
 
+    /** Saves, on the caller's thread, the join indices that the next start could otherwise not read. */
+    public void saveUntil(long deadlineNanos) {
+        saved.ifPresent(files -> files.saveUntil(deadlineNanos));
+    }
+
     /** @param warmUp is run once it would not be wasted */
     public void opened(ShardFolder shard, Runnable warmUp) {
         saved.ifPresentOrElse(files -> files.opened(shard, warmUp), warmUp);

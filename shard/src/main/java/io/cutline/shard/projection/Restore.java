@@ -36,6 +36,11 @@ import org.slf4j.LoggerFactory;
 final class Restore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
 
+    /** A shard that has had more writes since than one for this many rows is sooner copied again. */
+    private static final int ROWS_PER_WRITE = 4;
+
+    private static final int FEW_WRITES = 4096;
+
     private final Workshop workshop;
     private final UUID index;
     private final SavedIndex saved;
@@ -216,6 +221,8 @@ final class Restore implements AutoCloseable {
             shards.stream()
                     .filter(open ->
                             open.shard().settings().shard() == member.shard() && open.has(saved.mark(), member.seqNo()))
+                    .filter(open -> open.shard().maxSeqNo() - member.seqNo()
+                            < FEW_WRITES + open.shard().count() / ROWS_PER_WRITE)
                     .forEach(open -> returning.put(open.shard(), member));
         }
         whole &= returning.size() == shards.size();

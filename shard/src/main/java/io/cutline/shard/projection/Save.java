@@ -49,6 +49,7 @@ final class Save implements AutoCloseable {
     private final Workshop workshop;
     private final Path folder;
     private final Blobs blobs;
+    private final Runnable checkpoint;
     private final Map<Content, String> earlier;
     private final Map<Content, String> files = new HashMap<>();
     private final Set<String> used = new HashSet<>(Set.of(CONTENTS));
@@ -59,6 +60,7 @@ final class Save implements AutoCloseable {
         this.workshop = workshop;
         this.folder = folder;
         this.earlier = earlier;
+        this.checkpoint = checkpoint;
         blobs = new Blobs(folder, checkpoint);
     }
 
@@ -68,8 +70,12 @@ final class Save implements AutoCloseable {
      */
     Map<Content, String> write(List<Demand> demands, List<ShardFolder> shards, boolean withRows) throws IOException {
         for (Demand demand : demands) {
-            demand.alone(() ->
-                    demand.keeper.projection().filter(_ -> withRows).ifPresent(kept -> take(demand, kept, shards)));
+            demand.alone(
+                    checkpoint,
+                    () -> demand.keeper
+                            .projection()
+                            .filter(_ -> withRows)
+                            .ifPresent(kept -> take(demand, kept, shards)));
         }
         requireRoom();
         List<Learner> learners = demands.stream()
@@ -92,6 +98,7 @@ final class Save implements AutoCloseable {
                 .encode(new SavedIndex(mark, numbers, writeDictionaries(learners), learnt, joins));
         List<ShardFolder> marked = images.isEmpty() ? List.of() : shards;
         for (ShardFolder shard : marked) {
+            checkpoint.run();
             shard.mark(mark);
         }
         published = true;

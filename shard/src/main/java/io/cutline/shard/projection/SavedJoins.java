@@ -105,6 +105,15 @@ final class SavedJoins implements AutoCloseable {
         byIndex.keySet().forEach(index -> byIndex.computeIfPresent(index, (_, own) -> own.isOver() ? null : own));
     }
 
+    void saveUntil(long deadlineNanos) {
+        byIndex.values()
+                .forEach(own -> own.saveForRestart(() -> {
+                    if (workshop.nanoTime().getAsLong() - deadlineNanos > 0) {
+                        throw new CancellationException();
+                    }
+                }));
+    }
+
     /** No file is written once this has returned. */
     @Override
     public void close() {
@@ -282,13 +291,30 @@ final class SavedJoins implements AutoCloseable {
                 savedShape = shape;
                 savedProgress = progress;
                 savedAtTick = workshop.tick();
-                start(State.SAVING, saver, () -> save(demands));
+                start(State.SAVING, saver, () -> save(demands, isLarge(), SavedJoins.this::checkpoint));
             }
         }
 
-        private void save(List<Demand> demands) throws IOException {
-            boolean withRows = Workshop.rowsOf(workshop.shardsOf(index)) >= workshop.manyRows();
-            try (Save save = new Save(workshop, folder, files, SavedJoins.this::checkpoint)) {
+        /** The rows of a small one are worth saving only if few writes follow, which is known only at a stop. */
+        private boolean isLarge() {
+            return shards.stream().mapToLong(open -> open.shard().count()).sum() >= workshop.manyRows();
+        }
+
+        void saveForRestart(Runnable checkpoint) {
+            List<Runnable> save = new ArrayList<>();
+            synchronized (this) {
+                List<Demand> demands = projections.joinIndicesOf(index);
+                if (state == State.IDLE
+                        && membersOf(demands).findAny().isPresent()
+                        && !(isLarge() && shapeOf(demands).equals(savedShape))) {
+                    start(State.SAVING, save::add, () -> save(demands, true, checkpoint));
+                }
+            }
+            save.forEach(Runnable::run);
+        }
+
+        private void save(List<Demand> demands, boolean withRows, Runnable checkpoint) throws IOException {
+            try (Save save = new Save(workshop, folder, files, checkpoint)) {
                 files = save.write(demands, List.copyOf(shards), withRows);
             }
         }

@@ -33,7 +33,7 @@ public record ShardFolder(LiveShard shard, long openedAt, Path folder, IORunnabl
         commit.run();
         requireOpen();
         Files.createFile(folder.resolve(PREFIX + mark));
-        IOUtils.fsync(folder, true);
+
         // Otherwise the folder may have been another's by then.
         requireOpen();
     }

@@ -266,7 +266,7 @@ final class BatchBuilder {
                 }
                 return new ObjectVector(type, values);
             }
-            if (given != null && given.areTags()) {
+            if (given != null && given.mayBeNull) {
                 makeNegativesNull(rows);
             }
             if (type != Type.DOUBLE) {

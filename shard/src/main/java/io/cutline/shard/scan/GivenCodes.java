@@ -8,15 +8,20 @@ import io.cutline.shard.slab.KeyIds;
 /** A column of a scan's output that is read from no row. Whoever picks the rows writes a number for each, in the same positions. */
 final class GivenCodes implements CodeReader {
     final Type type;
+
+    /** If so, negative codes must be made NULL. */
+    final boolean mayBeNull;
+
     private final int[] numbers;
     private final KeyIds ids;
     private int from;
 
     /**
-     * @param numbers negative for NULL
+     *
      * @param ids null unless the numbers are ids, whose keys are to be given
      */
-    GivenCodes(Type type, int[] numbers, KeyIds ids) {
+    GivenCodes(Type type, int[] numbers, KeyIds ids, boolean mayBeNull) {
+        this.mayBeNull = mayBeNull;
         this.type = type;
         this.numbers = numbers;
         this.ids = ids;
@@ -46,11 +51,6 @@ final class GivenCodes implements CodeReader {
     @Override
     public boolean hasNulls() {
         return false;
-    }
-
-    /** Whether negative codes must be made NULL. */
-    boolean areTags() {
-        return ids == null;
     }
 
     @Override

@@ -33,9 +33,14 @@ final class SlabOutput {
                 given.add(null);
             } else if (join == SlabQuery.KEY) {
                 given.add(
-                        new GivenCodes(query.output().get(given.size()).column().type(), keyIds, ids));
+                        new GivenCodes(query.output().get(given.size()).column().type(), keyIds, ids, false));
             } else {
-                given.add(new GivenCodes(Type.INTEGER, join == 0 ? firstTags : stages.getLast().tags[join], null));
+                int[] tags = join == 0 ? firstTags : stages.getLast().tags[join];
+                given.add(new GivenCodes(
+                        Type.INTEGER,
+                        tags,
+                        null,
+                        join > 0 && further.get(join - 1).keepsUnmatched()));
             }
         }
         page = new BatchBuilder(query.output(), given, sink.memory());

@@ -32,6 +32,9 @@ public final class Blobs implements AutoCloseable {
 
     private static final int BYTES_AT_ONCE = 64 << 10;
 
+    /** A larger file is synced, so that unwritten pages do not pile up ahead of the logs' own. */
+    private static final int FEW_BYTES = 2 << 20;
+
     private final Directory directory;
     private final Runnable checkpoint;
     private final Set<String> written = ConcurrentHashMap.newKeySet();
@@ -42,7 +45,7 @@ public final class Blobs implements AutoCloseable {
         this.checkpoint = checkpoint;
     }
 
-    /** Gives the new file's name, once it is durable. */
+    /** Gives the new file's name. A crash may damage any file, which costs only time. */
     public String write(IOConsumer<DataOutput> content) throws IOException {
         String name = UUID.randomUUID().toString();
         checkpoint.run();
@@ -53,16 +56,15 @@ public final class Blobs implements AutoCloseable {
             content.accept(out);
             CodecUtil.writeFooter(out);
         }
-        directory.sync(List.of(name));
+        if (bytesOf(name) > FEW_BYTES) {
+            directory.sync(List.of(name));
+        }
         return name;
     }
 
-    /** As {@link #write}, in place of any file of this name, once all that were written before are durable. */
+    /** As {@link #write}, in place of any file of this name. */
     public void publish(String name, IOConsumer<DataOutput> content) throws IOException {
-        String draft = write(content);
-        directory.syncMetaData();
-        directory.rename(draft, name);
-        directory.syncMetaData();
+        directory.rename(write(content), name);
     }
 
     public <T> T read(String name, IOFunction<DataInput, T> content) throws IOException {

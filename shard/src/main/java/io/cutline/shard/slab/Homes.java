@@ -259,11 +259,18 @@ public final class Homes {
         return !claimed.isEmpty();
     }
 
-    /** By unnumbered slot of a slab, an alias that would be a better home for its key. It gives no more than {@code most}. */
-    synchronized Map<Integer, Integer> takeClaims(int slab, IntPredicate canMove, int most) {
+    /** Gives what it was. */
+    synchronized boolean setClaimed(int slab, boolean value) {
+        boolean before = claimed.get(slab);
+        claimed.set(slab, value);
+        return before;
+    }
+
+    /** For those of some unnumbered slots whose key has one, an alias that would be a better home. */
+    synchronized Map<Integer, Integer> claims(int slab, int from, int to, IntPredicate canMove) {
         Map<Integer, Integer> claims = new TreeMap<>();
         Slots own = slots(slab);
-        for (int slot = 0; claimed.get(slab) && slot < own.base() && claims.size() < most; slot++) {
+        for (int slot = from; slot < to; slot++) {
             int id = own.id(slot);
             if (id != KeyIds.NONE && aliased.get(id) && of(id) == home(slab, slot)) {
                 int alias = firstAlias(id);
@@ -272,7 +279,7 @@ public final class Homes {
                 }
             }
         }
-        claimed.set(slab, claims.size() == most);
+
         return claims;
     }
 

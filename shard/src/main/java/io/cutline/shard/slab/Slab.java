@@ -22,6 +22,9 @@ final class Slab {
 
     private volatile LooseRows published;
 
+    /** The round in which it was written. */
+    volatile int firstRound;
+
     Slab(Run run, List<Stored> columns) {
         this.run = run;
         runEnds = new Ends(run.table().size());

@@ -35,10 +35,16 @@ public final class Slabs implements AutoCloseable {
 
     private static final int ROWS_PER_FURTHER_WRITE = 256;
 
+    /** That holds only while merging takes no more than about a tenth of a core. */
+    private static final int ROWS_MERGED_PER_ROUND = 1 << 18;
+
     /** An alias costs a scan about as much as a few dozen rows do, so a key with more stays where it is. */
     private static final int MOST_ROWS_OF_MOVED_KEY = 256;
 
-    private static final int KEYS_MOVED_AT_ONCE = 1024;
+    private static final int SLOTS_AT_ONCE = 4096;
+
+    /** Keys stop moving until slabs have been merged, once their rows take one part in this many of the budget for columns. */
+    private static final int MOVED_SHARE = 32;
 
     private final Homes homes;
     private final ChildPool pool;
@@ -48,7 +54,7 @@ public final class Slabs implements AutoCloseable {
     /** Held while homes move. A scan that has looked for homes meanwhile looks again. */
     private final StampedLock moving = new StampedLock();
 
-    private int round = 1;
+    private volatile int round = 1;
     private volatile boolean closed;
 
     /** @param cache lends heap for sorting */
@@ -131,7 +137,9 @@ public final class Slabs implements AutoCloseable {
 
     /** Ends a round of writes, as {@link Ends} counts them, and gives its number. */
     public synchronized int endRound() {
-        return round++;
+        int ended = round;
+        round = ended + 1;
+        return ended;
     }
 
     /** @param rows with their keys' ids. Every slab must have been written once */
@@ -219,7 +227,10 @@ public final class Slabs implements AutoCloseable {
         Slab slab = slabs.get(number);
         SlabView view = slab.view();
         int rows = view.run.table().size();
-        int allowed = FEW_WRITES + Math.min(rows / ROWS_PER_WRITE, MANY_WRITES + rows / ROWS_PER_FURTHER_WRITE);
+        boolean rested =
+                rewrite.urgent() || (long) (round - slab.firstRound) * ROWS_MERGED_PER_ROUND >= (long) rows * count();
+        int allowed = FEW_WRITES
+                + Math.min(rows / ROWS_PER_WRITE, rested ? MANY_WRITES + rows / ROWS_PER_FURTHER_WRITE : rows);
         return !slab.columns().equals(rewrite.columns())
                 || hasStrangers(slab, rewrite.settled())
                 || (view.writes() >= allowed
@@ -314,6 +325,7 @@ public final class Slabs implements AutoCloseable {
         if (closed) {
             return Optional.of(fresh.run());
         }
+        fresh.firstRound = round;
         Slab old = slabs.get(number);
         if (old == null) {
             slabs.set(number, fresh);
@@ -382,13 +394,21 @@ public final class Slabs implements AutoCloseable {
 
     /** Moves the rows of some such keys to the tails of their numbers. */
     public void moveKeys(Runnable checkpoint) {
+        long most = followedBytes() + cache.budgetBytes() / MOVED_SHARE;
         for (int number = 0; number < count(); number++) {
-            checkpoint.run();
             Run run = slabs.get(number).run();
             IntPredicate small = slot -> run.startOf(slot + 1) - run.startOf(slot) <= MOST_ROWS_OF_MOVED_KEY;
-            Map<Integer, Integer> claims = homes.takeClaims(number, small, KEYS_MOVED_AT_ONCE);
-            if (!claims.isEmpty()) {
-                move(number, claims);
+            int end = homes.setClaimed(number, false) ? homes.slots(number).base() : 0;
+            for (int from = 0; from < end; from += SLOTS_AT_ONCE) {
+                checkpoint.run();
+                if (followedBytes() > most) {
+                    homes.setClaimed(number, true);
+                    return;
+                }
+                Map<Integer, Integer> claims = homes.claims(number, from, Math.min(end, from + SLOTS_AT_ONCE), small);
+                if (!claims.isEmpty()) {
+                    move(number, claims);
+                }
             }
         }
     }

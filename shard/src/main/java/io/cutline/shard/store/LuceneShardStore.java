@@ -118,6 +118,11 @@ public final class LuceneShardStore implements ShardStore {
         projections.saveIn(folder, background::merge);
     }
 
+    /** For a node that is about to stop, once its shards have committed. It gives up at that time. */
+    public void saveJoinIndicesUntil(long deadlineNanos) {
+        projections.saveUntil(deadlineNanos);
+    }
+
     @Override
     public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) throws IOException {
         ShardFiles files = new ShardFiles(disk.apply(folder));

@@ -64,7 +64,7 @@ class JoinIndexPropertyTest {
             for (int step = 0; step < STEPS; step++) {
                 changeOrigin(random.nextBoolean() ? driving : KEYS.get(random.nextInt(1, KEYS.size())));
                 if (step % STEPS_PER_RESTART == STEPS_PER_RESTART - 1) {
-                    opened.restart(() -> {});
+                    opened.restart();
                     opened.store.joinIndices().learnFrom(PlainOrigin.all(origins.values()));
                     opened.pass(1);
                 } else if (step % STEPS_PER_RESTART == STEPS_PER_RESTART / 2) {

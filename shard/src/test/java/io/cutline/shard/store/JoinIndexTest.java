@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
@@ -162,13 +163,17 @@ class JoinIndexTest {
         try (JoinedShards node = new JoinedShards(root, 300_000)) {
             node.put(0, 10_000, n -> "k" + n % JoinedShards.KEYS);
             ScanSpec narrow = new ScanSpec(OneShard.COLUMNS.subList(1, 3), Expr.TRUE, List.of(), List.of(0, 1));
-            JoinCheck withoutIds = new JoinCheck(narrow, node.origin.draw(0, 0.1, IndexJoin.Match.PAIRS));
-            node.awaitAnswer(withoutIds);
+            ScanSpec wide =
+                    new ScanSpec(List.of(OneShard.COLUMNS.get(1), Column.SOURCE), Expr.TRUE, List.of(), List.of(0, 1));
+            JoinCheck withoutSources = new JoinCheck(narrow, node.origin.draw(0, 0.1, IndexJoin.Match.PAIRS));
+            node.awaitAnswer(withoutSources);
 
             for (int second = 0; second < 3; second++) {
-                assertThat(node.answers(node.everything())).isFalse();
+                assertThat(node.answers(
+                                new JoinCheck(wide, withoutSources.joins().getFirst())))
+                        .isFalse();
                 node.pass(1);
-                assertThat(node.answers(withoutIds)).isTrue();
+                assertThat(node.answers(withoutSources)).isTrue();
             }
         }
     }

@@ -82,12 +82,14 @@ final class RandomShards implements AutoCloseable {
     }
 
     /** Stops the store, with nothing lost of the shards, and starts another on its files. */
-    void restart(IORunnable whileStopped) throws IOException {
+    void restart() throws IOException {
         for (Member member : members) {
             member.shard.commit();
         }
+        if (random.nextBoolean()) {
+            store.saveJoinIndicesUntil(background.nanoTime());
+        }
         close();
-        whileStopped.run();
         openStore();
         for (Member member : members) {
             member.reopen();
