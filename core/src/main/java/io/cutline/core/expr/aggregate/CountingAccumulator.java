@@ -50,8 +50,8 @@ abstract class CountingAccumulator implements Accumulator {
         int[] admitted = call.filter() < 0 ? groups : withoutZeros(groups, input.column(call.filter()));
         if (!call.args().isEmpty()) {
             Vector values = input.column(call.args().getFirst());
-            admitted = withoutNulls(
-                    admitted, ObjectVector.decimalsOf(values) instanceof Decimals decimals ? decimals.units() : values);
+            Decimals decimals = ObjectVector.decimalsOf(values);
+            admitted = withoutNulls(admitted, decimals == null ? values : decimals.units());
             addValues(values, admitted);
         }
         for (int row = 0; row < input.rows(); row++) {
