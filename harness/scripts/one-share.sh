@@ -3,10 +3,13 @@
 # Usage: one-share.sh DIR [ORDER_SHARDS [NODES [HEAP]]]. The defaults need about 100 GB of memory. See docs/benchmark.md.
 set -uo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/../.." || exit
+. bin/jdk.sh
+find_jdk
+java=$JAVA_HOME/bin/java
 dir=$1 shards=${2:-34} nodes=${3:-2} heap=${4:-24g} port=${PORT:-5440}
 http=http://127.0.0.1:$((port + 1))
 # The steps to take, in order. Those after `load` can be repeated on the same folder.
-steps=${STEPS:-load warm age warm mix kinds others warm export check}
+steps=${STEPS:-start load warm age warm mix kinds others warm export stop check}
 
 say() { echo "[$SECONDS s] $*"; }
 bench() { bin/cutline bench --cluster "$dir" --json "$dir/bench.json" "$@"; }
@@ -22,8 +25,10 @@ explain() {
     grep -oE '(keys=|time=|A join went)[^"]*'
 }
 
+step_start() { bin/cutline cluster start --dir "$dir" --nodes "$nodes" --heap "$heap" --base-port "$port"; }
+step_stop() { bin/cutline cluster stop --dir "$dir"; }
+
 step_load() {
-  bin/cutline cluster start --dir "$dir" --nodes "$nodes" --heap "$heap" --base-port "$port"
   bench --profile full --order-shards "$shards" --replicas 0 --create-only \
     --groups "orders=$(((shards + 1) / 2)),suppliers=16,buyers=8"
   for ((node = 0; node < nodes; node++)); do
@@ -45,7 +50,7 @@ step_warm() {
 }
 
 step_age() {
-  bench --skip-load --supplier-changes 3600000 --join-rate 0 --warmup 0 --duration 1 | tail -1
+  bench --skip-load --supplier-changes "${CHANGES:-3600000}" --join-rate 0 --warmup 0 --duration 1 | tail -1
 }
 
 step_mix() {
@@ -68,11 +73,12 @@ step_others() {
 }
 
 step_export() {
-  alone --query export --duration 10
+  local jars=(build/harness-*/postgresql-*.jar)
+  alone --query export
+  "$java" -cp "${jars[0]}" harness/scripts/ExportRate.java 127.0.0.1 "$port" $((port + 1)) 2
 }
 
 step_check() {
-  bin/cutline cluster stop --dir "$dir"
   local parts=8 part
   bin/cutline bench parts --records "$dir/bench" divide "$parts" "${ANSWERS:-400}"
   for ((part = 0; part < parts; part++)); do

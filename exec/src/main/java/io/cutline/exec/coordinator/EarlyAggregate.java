@@ -64,15 +64,16 @@ public final class EarlyAggregate {
     }
 
     /**
-     * The same for the steps of a {@link NumberedJoin}. A table that is keyed by a few tags has far fewer rows than join it.
+     * The same for the steps of a {@link NumberedJoin}.
      *
-     * @param hasFewTags says so of a table
+     * @param groupedFirst whether it is known to pay for a table
      */
-    static List<Step> byTag(List<Step> steps, Context context, Predicate<BuildSide> sendable, IntPredicate hasFewTags) {
+    static List<Step> byTag(
+            List<Step> steps, Context context, Predicate<BuildSide> sendable, IntPredicate groupedFirst) {
         return rewrite(
                 steps,
                 context,
-                early -> hasFewTags.test(early.probe.table())
+                early -> groupedFirst.test(early.probe.table())
                         || early.pays(context.tables().apply(early.probe.table()), sendable));
     }
 

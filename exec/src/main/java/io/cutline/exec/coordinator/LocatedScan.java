@@ -1,7 +1,6 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Vector;
-import io.cutline.exec.Engine;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.task.ByNumbers;
@@ -34,26 +33,20 @@ record LocatedScan(
         QueryControl control) {
 
     static Optional<LocatedScan> of(
-            Pipeline pipeline,
-            Context context,
-            Engine.Query query,
-            Scans scans,
-            Locator locator,
-            QueryControl control) {
+            Pipeline pipeline, Context context, Scans scans, Locator locator, QueryControl control) {
+
         var scan = (Pipeline.Scan) pipeline.source();
         if (scan.keys().isEmpty() || !NumberedJoin.mayLocate(scan, scans)) {
             return Optional.empty();
         }
-        Optional<IndexInfo> largest = query.indices().values().stream()
-                .filter(index -> !index.equals(query.indices().get(scan.index())))
-                .max(Comparator.comparingInt(index -> index.settings().shards()))
-                .filter(index -> scans.isForced() || index.settings().shards() >= scans.shardsOf(scan.index()));
-        return largest.flatMap(joined -> scan.keys().stream()
-                .filter(key -> Numberings.canNumber(scan.spec().columns().get(key.column())))
-                .flatMap(key -> DynamicFilterChoice.worthSending(scan, key, context.tables()).stream()
-                        .map(values -> new LocatedScan(pipeline, key, values, joined, scans, locator, control)))
-                .min(Comparator.comparingInt(located -> located.values.size()))
-                .filter(located -> scans.canSend(context.tables().apply(located.key.table()))));
+        return scans.largestBeside(scan)
+                .flatMap(joined -> scan.keys().stream()
+                        .filter(key ->
+                                Numberings.canNumber(scan.spec().columns().get(key.column())))
+                        .flatMap(key -> DynamicFilterChoice.worthSending(scan, key, context.tables()).stream()
+                                .map(values -> new LocatedScan(pipeline, key, values, joined, scans, locator, control)))
+                        .min(Comparator.comparingInt(located -> located.values.size()))
+                        .filter(located -> scans.canSend(context.tables().apply(located.key.table()))));
     }
 
     /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */

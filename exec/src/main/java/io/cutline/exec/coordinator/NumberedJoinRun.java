@@ -64,7 +64,11 @@ final class NumberedJoinRun {
     }
 
     <T> Optional<T> attempt(Context outer, Function<Context, T> work) {
-        return numbered.attempt(outer, work);
+        Optional<T> result = numbered.attempt(outer, work);
+        if (result.isEmpty()) {
+            observer.declined();
+        }
+        return result;
     }
 
     NumberedSide driver() {
@@ -112,22 +116,25 @@ final class NumberedJoinRun {
             return;
         }
         Map<Integer, HashBuilder> tables = new HashMap<>();
-        Set<Integer> ofFewTags = new HashSet<>();
+        Set<Integer> groupedFirst = new HashSet<>();
         for (int i = 0; i < members.size(); i++) {
             NumberedSide side = join.sides().get(i);
             if (!side.steps().isEmpty()) {
                 tables.put(side.table(), table(side, members.get(i), outer));
             }
             int tags = members.get(i).values().rows();
-            if (!side.byPlace() && tags <= Math.min(FEW_TAGS, members.get(i).size() / MEMBERS_PER_TAG)) {
-                ofFewTags.add(side.table());
+            // A key that is read is as a rule grouped by, so that there are as many groups either way.
+            if (side.spelled()
+                    || (!side.byPlace()
+                            && tags <= Math.min(FEW_TAGS, members.get(i).size() / MEMBERS_PER_TAG))) {
+                groupedFirst.add(side.table());
             }
         }
         Context context = outer.withTables(Maps.transformValues(tables, HashBuilder::table));
         scan(
                 join.sides(),
                 members,
-                EarlyAggregate.byTag(join.steps(), context, scans::canSend, ofFewTags::contains),
+                EarlyAggregate.byTag(join.steps(), context, scans::canSend, groupedFirst::contains),
                 context,
                 out);
         tables.values().forEach(HashBuilder::close);

@@ -39,6 +39,9 @@ final class PipelineRunner {
         Observer NONE = (_, _, _) -> {};
 
         void observe(int table, long rows, boolean complete);
+
+        /** A join by numbers has been declined. */
+        default void declined() {}
     }
 
     private final PhysicalPlan physicalPlan;

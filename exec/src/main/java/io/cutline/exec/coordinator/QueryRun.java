@@ -203,16 +203,26 @@ final class QueryRun extends BufferedExecution {
         }
 
         private PipelineRunner.Observer changingPlans(Replanner replanner) {
-            return (table, rows, complete) -> {
-                double expected = replanner.current().tables().get(table).expectedRows();
-                if (!answering && replanner.observe(table, rows, complete)) {
-                    scans.note(String.format(
-                            Locale.ROOT,
-                            "Planned again, since a stage had %s%,d rows where %,.0f were expected",
-                            complete ? "" : "at least ",
-                            rows,
-                            expected));
-                    throw new PlanChanged();
+            return new PipelineRunner.Observer() {
+                @Override
+                public void declined() {
+                    if (!answering && replanner.doWithoutNumbers()) {
+                        throw new PlanChanged();
+                    }
+                }
+
+                @Override
+                public void observe(int table, long rows, boolean complete) {
+                    double expected = replanner.current().tables().get(table).expectedRows();
+                    if (!answering && replanner.observe(table, rows, complete)) {
+                        scans.note(String.format(
+                                Locale.ROOT,
+                                "Planned again, since a stage had %s%,d rows where %,.0f were expected",
+                                complete ? "" : "at least ",
+                                rows,
+                                expected));
+                        throw new PlanChanged();
+                    }
                 }
             };
         }

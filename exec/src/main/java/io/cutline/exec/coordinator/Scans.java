@@ -28,6 +28,7 @@ import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.PhysicalPlanner;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.Replanner;
 import io.cutline.plan.physical.ShardCursor;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,7 +49,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** One query's dealings with the shards: the counts that it plans by, and its scans. */
-final class Scans implements NumberedJoin.Facts {
+final class Scans implements PhysicalPlanner.Counts {
     /** Documents are spread by a hash of their id, so any few shards are a fair sample of an index. */
     private static final int SAMPLED_SHARDS = 2;
 
@@ -86,6 +88,7 @@ final class Scans implements NumberedJoin.Facts {
     private long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
     private final List<String> notes = new CopyOnWriteArrayList<>();
+    private final Map<String, Double> documents = new ConcurrentHashMap<>();
     private volatile boolean draining;
 
     /** Only one thread can wait for an idle reader. */
@@ -146,6 +149,7 @@ final class Scans implements NumberedJoin.Facts {
             sample = coordinator.samples().sample(target, spec, new SampledShard(index));
         }
         double scale = (double) index.settings().shards() / sample.shards();
+        documents.merge(name, sample.documents() * scale, Math::max);
         // Finding nothing in the sample shows only that there is little in the rest.
         return new Estimate(
                 sample.matches() * scale + (scale - 1) / 2,
@@ -359,9 +363,15 @@ final class Scans implements NumberedJoin.Facts {
 
     /** Empty if the scan's keys are better sent as they are. */
     Optional<LocatedScan> located(Pipeline pipeline, Context context) {
-        return mayNumber()
-                ? LocatedScan.of(pipeline, context, query, this, coordinator.locator(), control)
-                : Optional.empty();
+        return mayNumber() ? LocatedScan.of(pipeline, context, this, coordinator.locator(), control) : Optional.empty();
+    }
+
+    /** The largest index that the query has counted, if that is another than the scan's. */
+    Optional<IndexInfo> largestBeside(Pipeline.Scan scan) {
+        return documents.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .filter(largest -> !largest.getKey().equals(scan.index()))
+                .map(largest -> query.indices().get(largest.getKey()));
     }
 
     Origin originOf(Pipeline.Scan scan, Column key) {

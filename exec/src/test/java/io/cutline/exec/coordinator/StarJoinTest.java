@@ -7,6 +7,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.Expr;
 import io.cutline.exec.Execution;
 import io.cutline.plan.logical.Plan;
+import io.cutline.shard.ProjectionMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** With nothing forced, the facts of a join are aggregated where they lie. {@link RandomPlansTest} has the odd cases. */
 class StarJoinTest {
@@ -68,5 +71,25 @@ class StarJoinTest {
             throws IOException {
         cluster.create(index, Plans.MAPPING, 1, 65_000);
         cluster.load(index, IntStream.range(0, rows).mapToObj(row).toList());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ON", "OFF"})
+    void aFarLargerDimensionIsLookedUpOnlyWhereThereIsAJoinIndex(ProjectionMode indices) throws IOException {
+        try (TestCluster cluster = new TestCluster(folder, TestCluster.SETTINGS, indices)) {
+            load(cluster, "facts", 80_000, n -> List.of("k" + n % 100, (long) n));
+            load(cluster, "first", 100, n -> List.of("k" + n, (long) n));
+            load(cluster, "second", 70_000, n -> List.of("region" + n % 2, (long) n));
+            Plan two = Plans.join(Plan.Join.Kind.INNER, Plans.scan("facts", 5000), Plans.scan("first", 20));
+            Plan three = new Plan.Join(
+                    Plan.Join.Kind.INNER, two, all("second"), List.of(new Plan.Join.Key(1, 1, false)), Expr.TRUE);
+            try (Execution execution =
+                    cluster.start("n0", new Plan.Aggregate(three, List.of(4), List.of(Plans.COUNT)))) {
+                assertThat(TestCluster.rows(execution))
+                        .containsExactlyInAnyOrder(List.of("region0", 500L), List.of("region1", 500L));
+                assertThat(String.join("\n", execution.analysis())).doesNotContain("concise");
+                assertThat(execution.stats().keysPushed() >= 70_000).isEqualTo(indices == ProjectionMode.ON);
+            }
+        }
     }
 }

@@ -54,8 +54,10 @@ final class Costs {
 
     /** An origin selects a number. */
     static final double PER_NUMBER = 8;
-    /** Each worker receives it, and looks at its rows. */
-    static final double PER_NUMBER_ON_WORKER = 8;
+    /** Each worker receives it, and finds where its rows lie. */
+    static final double PER_NUMBER_ON_WORKER = 4;
+    /** A join index tests a row, as one bit of a word. */
+    static final double PER_MASKED_ROW = 2;
 
     /** To send and to receive. */
     private static final double PER_BYTE = 20;

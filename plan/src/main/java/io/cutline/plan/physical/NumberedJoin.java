@@ -36,11 +36,6 @@ public record NumberedJoin(
     /** A semi or anti join of the driving table, and the steps that take its rows. */
     public record Existence(boolean keepsMatched, List<Step> steps) {}
 
-    /** What the choice rests on, beside the plan. */
-    public interface Facts extends PhysicalPlanner.Counts {
-        int maxTerms(Pipeline.Scan scan);
-    }
-
     /**
      * A join of two stored columns.
      *
@@ -71,7 +66,7 @@ public record NumberedJoin(
     }
 
     /** Empty unless that is possible, and likely to pay. */
-    public static Optional<NumberedJoin> of(PhysicalPlan plan, Pipeline pipeline, Facts facts) {
+    public static Optional<NumberedJoin> of(PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts) {
         if (!(pipeline.source() instanceof Pipeline.Scan scan) || scan.keys().isEmpty() || !isWhole(scan, facts)) {
             return Optional.empty();
         }
@@ -108,7 +103,7 @@ public record NumberedJoin(
      * @param steps give no row before they have all
      */
     public static Optional<NumberedJoin> sifting(
-            Pipeline.Scan scan, List<TopNPushdown.Sketch> sketches, List<Step> steps, Facts facts) {
+            Pipeline.Scan scan, List<TopNPushdown.Sketch> sketches, List<Step> steps, PhysicalPlanner.Counts facts) {
         List<Column> columns = new ArrayList<>(scan.spec().columns());
         List<NumberedSide> sides = new ArrayList<>();
         for (TopNPushdown.Sketch sketch : sketches.stream()
@@ -136,12 +131,13 @@ public record NumberedJoin(
     }
 
     /** Whether a scan for a list of keys may be worth finding their numbers first. */
-    public static boolean mayLocate(Pipeline.Scan scan, Facts facts) {
+    public static boolean mayLocate(Pipeline.Scan scan, PhysicalPlanner.Counts facts) {
         return (facts.isForced() || documents(scan) >= Costs.LOCATED_DOCUMENTS) && isWhole(scan, facts);
     }
 
     /** Where another table's keys find fewer rows, those should drive. */
-    private static boolean pays(PhysicalPlan plan, Pipeline.Scan scan, List<Candidate> chosen, Facts facts) {
+    private static boolean pays(
+            PhysicalPlan plan, Pipeline.Scan scan, List<Candidate> chosen, PhysicalPlanner.Counts facts) {
         Candidate driver = chosen.getFirst();
         double share = share(plan, driver.probe.table());
         return (chosen.size() > 1 || driver.rows >= Costs.NUMBERED_KEYS)
@@ -150,7 +146,8 @@ public record NumberedJoin(
     }
 
     /** The scan gives a row for each member with its key. Where those are many, a hash join can aggregate or search first. */
-    private static boolean isNearlyUnique(Pipeline.Scan origin, Column key, double members, Facts facts) {
+    private static boolean isNearlyUnique(
+            Pipeline.Scan origin, Column key, double members, PhysicalPlanner.Counts facts) {
         if (key.equals(Column.ID)) {
             return true;
         }
@@ -262,7 +259,7 @@ public record NumberedJoin(
     }
 
     /** Whether it reads whole shards, with a filter that a shard takes in one piece. */
-    private static boolean isWhole(Pipeline.Scan scan, Facts facts) {
+    private static boolean isWhole(Pipeline.Scan scan, PhysicalPlanner.Counts facts) {
         return !(scan.extent().orElse(null) instanceof Pipeline.Rest)
                 && scan.spec().since().isEmpty()
                 && scan.spec().mostTerms() <= facts.maxTerms(scan);

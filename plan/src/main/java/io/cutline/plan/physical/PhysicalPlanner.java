@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Turns a plan into pipelines. The smaller side of each join becomes a table, and its keys a dynamic filter on the other. */
 public final class PhysicalPlanner {
@@ -30,6 +31,10 @@ public final class PhysicalPlanner {
         /** About how many nodes a scan of the index goes to. */
         default int workers(String index) {
             return 1;
+        }
+
+        default int maxTerms(Pipeline.Scan scan) {
+            return Integer.MAX_VALUE;
         }
 
         /** Whether joins may go by numbers. */
@@ -56,7 +61,14 @@ public final class PhysicalPlanner {
 
     private final Map<Integer, List<Plan>> bases = new HashMap<>();
 
-    PhysicalPlanner(Binding binding, Counts counts, Estimates estimates, boolean alwaysFilter) {
+    private final Counts counts;
+    private final boolean countsOnNumbers;
+    private final List<Integer> needingNumbers = new ArrayList<>();
+
+    PhysicalPlanner(
+            Binding binding, Counts counts, Estimates estimates, boolean alwaysFilter, boolean countsOnNumbers) {
+        this.counts = counts;
+        this.countsOnNumbers = countsOnNumbers;
         this.binding = binding;
         this.estimates = estimates;
         order = new JoinOrderPlanner(this, estimates, counts.isForced());
@@ -127,11 +139,11 @@ public final class PhysicalPlanner {
         JoinOrderPlanner.Sides sides = order.sides(join, onLeft, onRight);
         Estimate left = sides.left();
         Estimate right = sides.right();
-        boolean looksUpRight =
-                order.mayLookUp(join, join.right(), onRight) && star.looksUp(join, false, onLeft, left, right);
-        boolean looksUpLeft = !looksUpRight
-                && order.mayLookUp(join, join.left(), onLeft)
-                && star.looksUp(join, true, onRight, right, left);
+        Lookup byKeys = lookup(join, sides, onLeft, onRight, false);
+        Lookup lookup =
+                byKeys == Lookup.NEITHER && countsOnNumbers ? lookup(join, sides, onLeft, onRight, true) : byKeys;
+        boolean looksUpRight = lookup == Lookup.RIGHT;
+        boolean looksUpLeft = lookup == Lookup.LEFT;
         boolean leftDrives = looksUpLeft || (!looksUpRight && sides.leftBuilds());
         Expr residual = binding.bind(join.residual());
         List<BuildKey> tableKeys = join.keys().stream()
@@ -153,6 +165,9 @@ public final class PhysicalPlanner {
                 driving, (leftDrives ? join.left() : join.right()).types(), tableKeys, tableRows, concise));
         if (leftDrives == sides.leftBuilds()) {
             bases.put(table, sides.basis());
+        }
+        if (lookup != byKeys) {
+            needingNumbers.add(table);
         }
         if (looksUpLeft || looksUpRight) {
             return (leftDrives ? pipeline(join.right(), onRight) : pipeline(join.left(), onLeft))
@@ -176,6 +191,47 @@ public final class PhysicalPlanner {
         }
         return (leftDrives ? rightSide(join, residual, dynamicFilters) : pipeline(join.left(), dynamicFilters))
                 .then(probe);
+    }
+
+    /** The side of a join that is only looked up. */
+    private enum Lookup {
+        NEITHER,
+        LEFT,
+        RIGHT
+    }
+
+    /** Numbers matter only for a side that would not be the table anyway. */
+    private Lookup lookup(
+            Plan.Join join,
+            JoinOrderPlanner.Sides sides,
+            List<DynamicFilter> onLeft,
+            List<DynamicFilter> onRight,
+            boolean byNumbers) {
+        if ((!byNumbers || sides.leftBuilds())
+                && order.mayLookUp(join, join.right(), onRight)
+                && star.looksUp(join, false, onLeft, sides.left(), sides.right(), byNumbers)) {
+            return Lookup.RIGHT;
+        }
+        return !(byNumbers && sides.leftBuilds())
+                        && order.mayLookUp(join, join.left(), onLeft)
+                        && star.looksUp(join, true, onRight, sides.right(), sides.left(), byNumbers)
+                ? Lookup.LEFT
+                : Lookup.NEITHER;
+    }
+
+    /** Whether each table of its plan that pays only as numbers can go so. */
+    boolean getsItsNumbers(PhysicalPlan plan) {
+        return needingNumbers.stream()
+                .allMatch(table -> Stream.concat(
+                                Stream.of(plan.answer()), plan.tables().stream().map(PhysicalPlan.Table::pipeline))
+                        .filter(pipeline ->
+                                StageSplit.tablesOf(pipeline.steps()).contains(table))
+                        .flatMap(pipeline -> NumberedJoin.of(plan, pipeline, counts).stream())
+                        .anyMatch(join -> join.numbers(table)));
+    }
+
+    boolean needsNumbers() {
+        return !needingNumbers.isEmpty();
     }
 
     /** Whether the older filter has gone into the build side's own key, whose values then say all that it does. */

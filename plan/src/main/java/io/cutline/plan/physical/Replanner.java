@@ -36,6 +36,7 @@ public final class Replanner {
     private final List<Estimates.Correction> noted = new ArrayList<>();
 
     private int changes;
+    private boolean countsOnNumbers;
 
     /** @param alwaysFilter whether keys are to travel as filters, whatever that costs */
     public Replanner(Plan plan, Binding binding, PhysicalPlanner.Counts counts, boolean alwaysFilter) {
@@ -43,14 +44,29 @@ public final class Replanner {
         this.binding = binding;
         this.counts = counts;
         this.alwaysFilter = alwaysFilter;
+        countsOnNumbers = counts.mayNumber();
         estimates = new Estimates(binding, counts);
         current = planAfresh();
     }
 
     private PhysicalPlan planAfresh() {
-        planner = new PhysicalPlanner(binding, counts, estimates, alwaysFilter);
+        planner = new PhysicalPlanner(binding, counts, estimates, alwaysFilter, countsOnNumbers);
         corrected = planner.plan(plan);
+        if (!planner.getsItsNumbers(corrected)) {
+            countsOnNumbers = false;
+            return planAfresh();
+        }
         return corrected;
+    }
+
+    /** Takes word that some node has declined a join by numbers, and says whether another plan has become the current one. */
+    public boolean doWithoutNumbers() {
+        if (!countsOnNumbers || !planner.needsNumbers()) {
+            return false;
+        }
+        countsOnNumbers = false;
+        current = planAfresh();
+        return true;
     }
 
     public PhysicalPlan current() {

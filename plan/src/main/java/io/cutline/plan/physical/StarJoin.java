@@ -20,6 +20,9 @@ final class StarJoin {
     /** Text of more values is not packed in a concise table. */
     private static final int FEW_VALUES = 1024;
 
+    /** And as this many numbers that a join index looks up. */
+    private static final int NUMBERS_PER_FACT = 512;
+
     private final Estimates estimates;
     private final boolean forced;
 
@@ -36,15 +39,26 @@ final class StarJoin {
                 && join.left().types().get(join.keys().getFirst().left()).storage() == Type.Storage.LONG;
     }
 
-    /** Whether one side of a join is such a further dimension, and the other the facts. */
+    /**
+     * Whether one side of a join is such a further dimension, and the other the facts.
+     *
+     * @param byNumbers whether to count on a join index for it
+     */
     boolean looksUp(
-            Plan.Join join, boolean dimensionIsLeft, List<DynamicFilter> onFacts, Estimate facts, Estimate dimension) {
+            Plan.Join join,
+            boolean dimensionIsLeft,
+            List<DynamicFilter> onFacts,
+            Estimate facts,
+            Estimate dimension,
+            boolean byNumbers) {
         boolean streams =
                 join.kind() == Plan.Join.Kind.INNER || (!dimensionIsLeft && join.kind() != Plan.Join.Kind.FULL);
         if (!streams
-                || !suitsConciseTable(join, dimension.rows())
+                || !(byNumbers
+                        ? dimension.rows() > MANY_ROWS && join.keys().size() == 1
+                        : suitsConciseTable(join, dimension.rows()))
                 || facts.documents() <= dimension.documents()
-                || dimension.rows() > CONCISE_ROWS_PER_FACT * facts.rows()) {
+                || dimension.rows() > (byNumbers ? NUMBERS_PER_FACT : CONCISE_ROWS_PER_FACT) * facts.rows()) {
             return false;
         }
         double leastShare = leastShareJoined(dimensionIsLeft ? join.right() : join.left());

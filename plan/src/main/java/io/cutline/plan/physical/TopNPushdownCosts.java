@@ -118,7 +118,11 @@ final class TopNPushdownCosts {
         double share = Math.min(1, surviving / passing);
         double rows = growth * ((double) wanted + SPARE_ROWS) * ((bloomFiltered ? 3.05 : 3.25) - 2 * share) / share;
         cost += Costs.PER_CANDIDATE * (rows - (double) wanted)
-                + (bloomFiltered && !numbered ? Costs.PER_BLOOM_FILTERED_ROW * rows / passing : 0);
+                + (!bloomFiltered
+                        ? 0
+                        : numbered
+                                ? Costs.PER_MASKED_ROW * sortedRows * passing
+                                : Costs.PER_BLOOM_FILTERED_ROW * rows / passing);
         boolean useful = rows <= Math.min(MOST_ROWS, sortedRows * passing);
         return new Priced(
                 new TopNPushdown.Try(Math.clamp((long) rows, 1, MOST_ROWS), bloomFiltered),

@@ -1,8 +1,13 @@
 package io.cutline.shard.numbering;
 
+import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.WireIn;
+import io.cutline.core.wire.WireOut;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -12,6 +17,51 @@ import java.util.function.IntUnaryOperator;
  * @param size how many numbers it has
  */
 public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBytes) {
+    /** By hand, since a request has one for each shard of an origin. */
+    public static final Codec<NumberSet> CODEC = new Codec<>() {
+        @Override
+        public void write(WireOut out, NumberSet set) {
+            writeName(out, set.extent.name());
+            out.writeCount(set.extent.count());
+            out.writeLong(set.extent.digest());
+            out.writeBoolean(set.extent.next().isPresent());
+            set.extent.next().ifPresent(next -> writeName(out, next));
+            out.writeCount(set.size);
+            out.writeBytes(set.edgeBytes);
+            out.writeBytes(set.codeBytes);
+        }
+
+        @Override
+        public NumberSet read(WireIn in) {
+            Extent extent = new Extent(
+                    readName(in),
+                    in.readCount(),
+                    in.readLong(),
+                    in.readBoolean() ? Optional.of(readName(in)) : Optional.empty());
+            return new NumberSet(extent, in.readCount(), in.readBytes(), in.readBytes());
+        }
+
+        private static void writeName(WireOut out, NumberingName name) {
+            out.writeLong(name.index().getMostSignificantBits());
+            out.writeLong(name.index().getLeastSignificantBits());
+            out.writeCount(name.shard());
+            out.writeString(name.key());
+            out.writeLong(name.epoch());
+            out.writeCount(name.sorted());
+            out.writeLong(name.digest());
+        }
+
+        private static NumberingName readName(WireIn in) {
+            return new NumberingName(
+                    new UUID(in.readLong(), in.readLong()),
+                    in.readCount(),
+                    in.readString(),
+                    in.readLong(),
+                    in.readCount(),
+                    in.readLong());
+        }
+    };
+
     /** Takes a set's numbers in rising order. */
     public interface Sink {
         /** Bit {@code i} of {@code keys} stands for the number {@code 64 * block + i}. They all have this code, and there is at least one. */
