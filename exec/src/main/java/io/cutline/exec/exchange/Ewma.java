@@ -2,7 +2,9 @@ package io.cutline.exec.exchange;
 
 /** How long something usually takes: a moving mean and deviation, as TCP keeps of round trips. Thread-safe. */
 final class Ewma {
-    /** One stall must not make the next look usual. A lasting change still shows within some dozen samples. */
+    static final int USUAL_DEVIATIONS = 4;
+
+ /** One stall must not make the next look usual. A lasting change still shows within some dozen samples. */
     private static final int MOST_TIMES_LIMIT = 2;
 
     /** Lets a mean of nothing grow. */
@@ -29,7 +31,11 @@ final class Ewma {
     }
 
     /** Few take longer than this. */
-    synchronized double limitNanos() {
-        return meanNanos + 4 * deviationNanos;
+    double limitNanos() {
+        return limitNanos(USUAL_DEVIATIONS);
+    }
+
+    synchronized double limitNanos(int deviations) {
+        return meanNanos + deviations * deviationNanos;
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.exec.exchange;
 
+import io.cutline.net.state.Timings;
 import io.cutline.exec.task.ScanReply;
 import java.time.Duration;
 
@@ -29,9 +30,11 @@ final class LatencyTracker {
     }
 
     /** A request that has taken longer than this is worth a hedge. */
-    long patienceNanos(int shards, long fragmentBytes) {
+    long patienceNanos(int shards, long fragmentBytes, Timings timings) {
+ // Among small nodes a scan waits for the last of hundreds.
+ int deviations = timings.areSparing() ? Ewma.USUAL_DEVIATIONS / 2 : Ewma.USUAL_DEVIATIONS;
         return LEAST_PATIENCE_NANOS
                 + NANOS_PER_BYTE * fragmentBytes
-                + (long) (travel.limitNanos() + shards * perShard.limitNanos());
+                + (long) (travel.limitNanos(deviations) + shards * perShard.limitNanos(deviations));
     }
 }

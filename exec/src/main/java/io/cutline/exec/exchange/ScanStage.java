@@ -317,7 +317,7 @@ final class ScanStage implements Stage<Packed> {
 
         @Override
         public OptionalLong patienceNanos() {
-            long nanos = tracker().patienceNanos(request.cursors().size(), job.bytes());
+            long nanos = tracker().patienceNanos(request.cursors().size(), job.bytes(), exchanges.health.timings());
             return background
                     ? OptionalLong.empty()
                     : OptionalLong.of(

@@ -87,7 +87,7 @@ final class ShadowTraffic {
                     .toList();
             boolean light = !cursors.isEmpty() && cursors.size() * latency.nanosPerShard() < LIGHT_NANOS;
             if (light && waiting.compareAndSet(false, true)) {
-                long dueNanos = now() + latency.patienceNanos(cursors.size(), job.bytes());
+                long dueNanos = now() + latency.patienceNanos(cursors.size(), job.bytes(), exchanges.health.timings());
                 var request = new ScanRequest(
                         job.id(),
                         Optional.of(job.fragment()),

@@ -128,6 +128,11 @@ final class Figures {
                         busyPercent(SmallCluster.VOTERS, SmallCluster.VOTERS + cluster.shape.coordinators(), 1));
     }
 
+    /** A second. */
+    double callsOfEach(String name) {
+        return (double) calls.getOrDefault(name, 0L) / seconds / busyNanos.length;
+    }
+
     /** Each second, for each node. */
     String calls() {
         double nodeSeconds = seconds * busyNanos.length;

@@ -23,10 +23,7 @@ final class StandIn {
         Map<String, Integer> settings = new HashMap<>(Map.of(
                 "seed",
                 1,
-                "nodes",
-                996,
-                "coordinators",
-                55,
+                "nodes", 999, "coordinators", 58,
                 "shards",
                 480,
                 "cores",

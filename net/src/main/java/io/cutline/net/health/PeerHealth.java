@@ -102,6 +102,10 @@ public final class PeerHealth {
         boolean votesAlongside;
         OptionalLong askedAboutNanos = OptionalLong.empty();
         long watchedNanos;
+
+ /** When it was last watched for this node's own sake, and not only for an opinion. */
+ OptionalLong neededNanos = OptionalLong.empty();
+
         long pingedInTick;
 
         Pinged(String name) {
@@ -213,6 +217,26 @@ public final class PeerHealth {
 
     /** Has the node pinged for the next several seconds. */
     public synchronized void watch(String node) {
+        watchForOthers(node);
+        pinged(node).ifPresent(peer -> peer.neededNanos = OptionalLong.of(peer.watchedNanos));
+    }
+
+    /** For a peer that may be of use. Among small nodes it only takes its turn, and no way round to it is sought. */
+    public synchronized void keepInView(String node) {
+        if (timings.areSparing()) {
+            watchForOthers(node);
+        } else {
+            watch(node);
+        }
+    }
+
+    /** Small nodes also give up on one that is both dead and listed as down. */
+    private boolean isNeeded(Pinged peer, long now) {
+        return now - peer.neededNanos.orElse(now - 2 * WATCH_NANOS) <= WATCH_NANOS
+                && !(timings.areSparing() && !listed.isUp(peer.name) && peer(peer.name).isDead());
+    }
+
+    private void watchForOthers(String node) {
         if (!node.equals(transport.self())) {
             watched.computeIfAbsent(node, Pinged::new).watchedNanos = scheduler.nanoTime();
         }
@@ -379,10 +403,16 @@ public final class PeerHealth {
                 .thenApply(pong -> pong.opinions().get(about));
     }
 
-    /** The watched peers that lag behind the fastest. */
+    /**
+     * The peers that this node needs, and that lag behind the fastest. Were it to seek a way to those that it was only asked about, it would ask
+     * others, until the whole cluster pinged one dead node.
+     */
     synchronized List<String> laggards() {
         Spread best = fastest();
-        return watched.keySet().stream()
+        long now = scheduler.nanoTime();
+        return watched.values().stream()
+                .filter(peer -> isNeeded(peer, now))
+                .map(peer -> peer.name)
                 .filter(node -> spread(node).lagsBehind(best))
                 .toList();
     }
@@ -461,7 +491,7 @@ public final class PeerHealth {
     }
 
     private synchronized Pong answer(String caller, Ping ping) {
-        ping.about().forEach(this::watch);
+        ping.about().forEach(this::watchForOthers);
         ping.about()
                 .forEach(node ->
                         pinged(node).ifPresent(peer -> peer.askedAboutNanos = OptionalLong.of(scheduler.nanoTime())));
@@ -505,8 +535,7 @@ public final class PeerHealth {
         backlogs.values().removeIf(spread -> spread.lowNanos() < BACKLOG_NANOS);
         Predicate<Pinged> urgent = peer -> !peer.questions.isEmpty()
                 || (timings.areSparing() && now - peer.askedAboutNanos.orElse(now - OPINION_NANOS) < OPINION_NANOS)
-                || peer.trips.isInDoubt(now)
-                || (peer.takesWrites && (peer.writeTrips.isInDoubt(now) || disk.isSlow()));
+                || ((!timings.areSparing() || isNeeded(peer, now)) && (peer.trips.isInDoubt(now) || (peer.takesWrites && (peer.writeTrips.isInDoubt(now) || disk.isSlow()))));
         return turns(urgent)
                 .flatMap(peer -> peer.takesWrites
                         ? Stream.of(preparePing(peer, now), prepareWritePing(peer, now))
