@@ -92,7 +92,7 @@ sample_cpu() {
 # Only a node that has led the metadata need ask.
 is_assembler() {
   grep -q 'Leading the metadata' "$work/node.log" &&
-    curl -s -m 8 "http://localhost:$http_port/_cat/nodes?h=name,cut_assembler" | grep -Eq "^${hosts[$1]} +true"
+    curl -s -m 8 "http://${hosts[$1]}:$http_port/_cat/nodes?h=name,cut_assembler" | grep -Eq "^${hosts[$1]} +true"
 }
 
 # is_victim N FAULT. Those of kill, pause and zone are in one zone, and so share no group. The last are spread over the list.

@@ -1,5 +1,6 @@
 package io.cutline.simulation;
 
+import java.util.TreeMap;
 import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
@@ -45,7 +46,8 @@ public final class SimNode implements Scheduler, Transport {
     private final List<Runnable> heldByPause = new ArrayList<>();
     private final Set<String> peers = new HashSet<>();
     private final Map<Rpc.Lane, Long> stalledUntilNanos = new EnumMap<>(Rpc.Lane.class);
-    private long calls;
+    private final Map<String, Long> callsByName = new HashMap<>();
+ private long calls;
     private long repliedBytes;
     private State state = State.RUNNING;
     private Optional<SimCore> core = Optional.empty();
@@ -83,7 +85,11 @@ public final class SimNode implements Scheduler, Transport {
         return calls;
     }
 
-    public long repliedBytes() {
+    public Map<String, Long> callsByName() {
+ return new TreeMap<>(callsByName);
+ }
+
+ public long repliedBytes() {
         return repliedBytes;
     }
 
@@ -92,7 +98,8 @@ public final class SimNode implements Scheduler, Transport {
         return Set.copyOf(peers);
     }
 
-    private void count(String peer) {
+    private void count(String peer, Rpc<?, ?> rpc) {
+ callsByName.merge(rpc.name(), 1L, Long::sum);
         calls++;
         if (!peer.equals(name)) {
             peers.add(peer);
@@ -190,7 +197,7 @@ public final class SimNode implements Scheduler, Transport {
     @Override
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
         CompletableFuture<R> reply = new CompletableFuture<>();
-        count(node);
+        count(node, rpc);
         simulation.countCall(rpc.name());
         byte[] encoded = rpc.request().encode(request);
         Timer timer = schedule(timeout, () -> reply.completeExceptionally(new NoReply(node, "timed out")));
@@ -266,7 +273,7 @@ public final class SimNode implements Scheduler, Transport {
             schedule(Duration.ofNanos(stallNanos), () -> handle(call));
             return;
         }
-        count(caller.name);
+        count(caller.name, rpc);
         @SuppressWarnings("unchecked")
         Handler<Q, R> handler = (Handler<Q, R>) handlers.get(rpc.name());
         if (handler == null) {

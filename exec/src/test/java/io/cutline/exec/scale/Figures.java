@@ -1,5 +1,8 @@
 package io.cutline.exec.scale;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import io.cutline.simulation.SimNode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,7 +76,9 @@ final class Figures {
     private final SmallCluster cluster;
     private final long beganNanos;
     private final long[] busyNanos;
-    private double seconds;
+    private final List<Map<String, Long>> endsBefore;
+ private String busiest = "";
+ private double seconds;
     private Map<String, Long> calls;
 
     Figures(String phase, SmallCluster cluster) {
@@ -82,7 +87,8 @@ final class Figures {
         beganNanos = cluster.sim.nowNanos();
         busyNanos = cluster.machines.stream().mapToLong(SmallMachine::busyNanos).toArray();
         calls = cluster.sim.callCounts();
-    }
+ endsBefore = cluster.machines.stream().map(SmallMachine::callsByName).toList();
+ }
 
     void end() {
         seconds = (double) (cluster.sim.nowNanos() - beganNanos) / 1e9;
@@ -90,8 +96,10 @@ final class Figures {
         Map<String, Long> before = calls;
         calls = cluster.sim.callCounts();
         calls.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
-        // A node makes those to itself.
-        calls.remove("peer.pulse");
+        int most = Collections.max(IntStream.range(0, busyNanos.length).boxed().toList(), Comparator.comparingLong(number -> busyNanos[number]));
+        Map<String, Long> ends = cluster.machines.get(most).callsByName();
+        ends.replaceAll((name, count) -> count - endsBefore.get(most).getOrDefault(name, 0L));
+        busiest = cluster.machines.get(most).name + " made or answered " + rates(ends, seconds, 4);
     }
 
     private static double percentile(List<Double> values, double share) {
@@ -119,13 +127,13 @@ final class Figures {
     }
 
     String machines() {
-        return "machine median %.0f%% p90 %.0f%% most %.0f%%; busiest voter %.0f%%, coordinator %.0f%%"
+        return "machine median %.0f%% p90 %.0f%% most %.0f%%; busiest voter %.0f%%, coordinator %.0f%%; %s"
                 .formatted(
                         busyPercent(0.5),
                         busyPercent(0.9),
                         busyPercent(1),
                         busyPercent(0, SmallCluster.VOTERS, 1),
-                        busyPercent(SmallCluster.VOTERS, SmallCluster.VOTERS + cluster.shape.coordinators(), 1));
+                        busyPercent(SmallCluster.VOTERS, SmallCluster.VOTERS + cluster.shape.coordinators(), 1), busiest);
     }
 
     /** A second. */
@@ -135,10 +143,14 @@ final class Figures {
 
     /** Each second, for each node. */
     String calls() {
-        double nodeSeconds = seconds * busyNanos.length;
-        return calls.entrySet().stream()
+        return rates(calls, seconds * busyNanos.length, 12);
+    }
+
+    /** A node takes its own pulse, with no message. */
+    private static String rates(Map<String, Long> counts, double nodeSeconds, int most) {
+        return counts.entrySet().stream().filter(count -> !count.getKey().equals("peer.pulse"))
                 .filter(count -> count.getValue() > 0.2 * nodeSeconds)
-                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed()).limit(most)
                 .map(count -> "%s %.1f".formatted(count.getKey(), (double) count.getValue() / nodeSeconds))
                 .collect(Collectors.joining(", "));
     }

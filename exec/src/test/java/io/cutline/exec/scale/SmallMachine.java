@@ -1,5 +1,6 @@
 package io.cutline.exec.scale;
 
+import java.util.TreeMap;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.raft.CallingRaft;
 import io.cutline.simulation.SimCore;
@@ -85,7 +86,11 @@ public final class SmallMachine implements SimCore.Tariff {
         return process;
     }
 
-    long busyNanos() {
+    Map<String, Long> callsByName() {
+ return process == null ? new TreeMap<>() : process.callsByName();
+ }
+
+ long busyNanos() {
         return core.busyNanos();
     }
 
