@@ -1,6 +1,5 @@
 package io.cutline.simulation;
 
-import java.util.TreeMap;
 import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -47,7 +47,7 @@ public final class SimNode implements Scheduler, Transport {
     private final Set<String> peers = new HashSet<>();
     private final Map<Rpc.Lane, Long> stalledUntilNanos = new EnumMap<>(Rpc.Lane.class);
     private final Map<String, Long> callsByName = new HashMap<>();
- private long calls;
+    private long calls;
     private long repliedBytes;
     private State state = State.RUNNING;
     private Optional<SimCore> core = Optional.empty();
@@ -86,10 +86,10 @@ public final class SimNode implements Scheduler, Transport {
     }
 
     public Map<String, Long> callsByName() {
- return new TreeMap<>(callsByName);
- }
+        return new TreeMap<>(callsByName);
+    }
 
- public long repliedBytes() {
+    public long repliedBytes() {
         return repliedBytes;
     }
 
@@ -99,7 +99,7 @@ public final class SimNode implements Scheduler, Transport {
     }
 
     private void count(String peer, Rpc<?, ?> rpc) {
- callsByName.merge(rpc.name(), 1L, Long::sum);
+        callsByName.merge(rpc.name(), 1L, Long::sum);
         calls++;
         if (!peer.equals(name)) {
             peers.add(peer);
@@ -122,7 +122,8 @@ public final class SimNode implements Scheduler, Transport {
     /** As {@link #crash}, for a process on a core whose machine lives on, and so closes its connections. */
     public void kill() {
         crash();
-        unanswered.forEach(call -> call.caller().receive(name, () -> call.reply().completeExceptionally(new NoReply(name, "the connection closed"))));
+        unanswered.forEach(call -> call.caller()
+                .receive(name, () -> call.reply().completeExceptionally(new NoReply(name, "the connection closed"))));
         unanswered.clear();
         peers.forEach(peer ->
                 simulation.node(peer).ifPresent(node -> node.receive(name, () -> node.closures.accept(name))));

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * Who leads each group, as far as this node knows. It asks the group's own replicas, so writes need no metadata leader.
@@ -30,9 +31,6 @@ final class LeaderCache {
 
     /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
     private static final Duration OVERLOADED_GAP = Duration.ofMillis(200);
-
-    /** No more than this many are likely to hang at once. */
-    private static final int FEW_NODES = 6;
 
     /** A node that said that it led in this term, and had applied the log this far. */
     record Leader(String node, long term, long appliedIndex) {}
@@ -104,31 +102,29 @@ final class LeaderCache {
         private void next() {
             running = !waiting.isEmpty();
             if (running) {
-                scheduler.schedule(areManyNodesLate() ? OVERLOADED_GAP : gap, this::next);
-                poll(waiting.pollFirstEntry().getValue().group());
+                // Through a relay a leader is never heard directly, so it seems quiet when it is only slow.
+                scheduler.schedule(timings().areSparing() ? OVERLOADED_GAP : gap, this::next);
+                Check check = waiting.pollFirstEntry().getValue();
+                // The leader has enough to do. If it has been elected anew, it fails the call that is waiting.
+                poll(check.group(), node -> !timings().areSparing() || !node.equals(check.leader()));
             }
-        }
-
-        /** A leader that is reached through a relay is never heard directly, so it seems quiet when it is only slow. */
-        private boolean areManyNodesLate() {
-            return timings().areSparing()
-                    && waiting.values().stream()
-                            .map(Check::leader)
-                            .distinct()
-                            .skip(FEW_NODES)
-                            .findAny()
-                            .isPresent();
         }
     }
 
     /** Asks every replica whether it leads, unless that was done a moment ago. */
     void poll(GroupInfo group) {
+        // A node's first bulk polls hundreds of groups, and nearly all are led as planned.
+        boolean guess = timings().areSparing() && !nextPollNanos.containsKey(group.id());
+        poll(group, node -> !guess || node.equals(group.target().getFirst()));
+    }
+
+    private void poll(GroupInfo group, Predicate<String> worthAsking) {
         long now = scheduler.nanoTime();
         if (now - nextPollNanos.getOrDefault(group.id(), now) < 0) {
             return;
         }
         nextPollNanos.put(group.id(), now + UNANSWERED_GAP_NANOS);
-        for (String node : group.voterHosts()) {
+        for (String node : group.voterHosts().stream().filter(worthAsking).toList()) {
             relays.call(node, GroupCalls.STATUS, group.id(), POLL_TIMEOUT)
                     .thenAcceptAsync(
                             reply -> {

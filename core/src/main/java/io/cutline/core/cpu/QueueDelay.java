@@ -16,8 +16,4 @@ public record QueueDelay(
     public QueueDelay(long lightNanos, long heavyNanos) {
         this(lightNanos, heavyNanos, 0);
     }
-
-    public QueueDelay withBottleneck(long nanos) {
-        return new QueueDelay(lightNanos, heavyNanos, Math.max(0, nanos));
-    }
 }

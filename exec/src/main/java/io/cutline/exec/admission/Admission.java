@@ -11,6 +11,7 @@ import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.exec.admission.Ticket.State;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +107,11 @@ public final class Admission {
         share = Math.min(1, FEW_COORDINATORS / (double) coordinators);
         shortLane.window.restAt(shareOf(8 * Math.max(LEAST_WINDOW, cores)));
         longLane.window.restAt(shareOf(2 * Math.max(LEAST_WINDOW, cores)));
+    }
+
+    /** Among small nodes word of a queue comes late, and all doors would let their backlogs in at once. */
+    public synchronized void pace(Timings timings) {
+        shortLane.window.setCaution(timings.areSparing() ? LONG_CAUTION : Duration.ZERO);
     }
 
     private int shareOf(int queries) {

@@ -67,7 +67,7 @@ public final class Permit {
      * @throws Preempted otherwise
      */
     public void check(Memory query) {
-        if (!big && query.used() > nodeBytes / LIGHT_SHARE ) {
+        if (!big && query.used() > nodeBytes / LIGHT_SHARE) {
             moveAmongBig();
         }
     }

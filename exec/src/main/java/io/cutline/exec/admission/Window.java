@@ -19,7 +19,7 @@ final class Window {
     /** No client port takes more connections. */
     private static final int MOST = 8192;
 
-    private final long cautionNanos;
+    private long cautionNanos;
     private int resting;
     private double size;
     private long cautionLeftNanos;
@@ -33,6 +33,10 @@ final class Window {
         cautionNanos = caution.toNanos();
         this.resting = resting;
         size = resting;
+    }
+
+    void setCaution(Duration caution) {
+        cautionNanos = caution.toNanos();
     }
 
     void restAt(int size) {

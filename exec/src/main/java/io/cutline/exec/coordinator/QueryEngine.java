@@ -20,12 +20,15 @@ import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.Timings;
 import io.cutline.plan.physical.Binding;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.PhysicalPlanner;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardStore;
+import io.cutline.sql.parse.Query;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -78,12 +81,13 @@ public final class QueryEngine implements Engine, AutoCloseable {
         worker.serve(host.transport());
         admission = new Admission(
                 host.transport().self(), settings.cores(), host.scheduler(), cpu::delay, ColdStart.ofFreshNode());
-        host.scheduler()
-                .repeat(
-                        COUNT_COORDINATORS_EVERY,
-                        () -> admission.shareAmong(host.catalog().state().nodes().values().stream()
-                                .filter(node -> node.up() && node.traits().coordinates())
-                                .count()));
+        host.scheduler().repeat(COUNT_COORDINATORS_EVERY, () -> {
+            ClusterState state = host.catalog().state();
+            admission.shareAmong(state.nodes().values().stream()
+                    .filter(node -> node.up() && node.traits().coordinates())
+                    .count());
+            admission.pace(Timings.of(state));
+        });
         var exchanges = new ExchangeManager(
                 host.health(), host.scheduler(), host.catalog(), settings.branching(), admission::heard);
         Questions questions = new Questions(host.transport(), exchanges, memory);

@@ -4,7 +4,7 @@ package io.cutline.exec.exchange;
 final class Ewma {
     static final int USUAL_DEVIATIONS = 4;
 
- /** One stall must not make the next look usual. A lasting change still shows within some dozen samples. */
+    /** One stall must not make the next look usual. A lasting change still shows within some dozen samples. */
     private static final int MOST_TIMES_LIMIT = 2;
 
     /** Lets a mean of nothing grow. */

@@ -35,6 +35,7 @@ public final class Exchange<P> implements AutoCloseable {
     private static final Duration OVERLOAD_PAUSE = Duration.ofMillis(50);
     private static final Duration LAST_PROBE_WAIT = Duration.ofMillis(40);
 
+    private static final long LEAST_WATCH_NANOS = Duration.ofMillis(10).toNanos();
     private static final long SLOWEST_WATCH_NANOS = Duration.ofMillis(100).toNanos();
     private static final long LEAST_LOST_NANOS = Duration.ofMillis(500).toNanos();
     private static final int LOST_AFTER_PATIENCES = 4;
@@ -83,6 +84,7 @@ public final class Exchange<P> implements AutoCloseable {
     private final Memory memory;
     private final SerialExecutor serialExecutor = new SerialExecutor(this::fail);
     private final List<Split> unfinished;
+    private final int splitsAtStart;
     private final Deque<Stage.Page<P>> pages = new ArrayDeque<>();
     /** For each of those pages, the cursors at which it begins. */
     private final Deque<List<ShardCursor>> pageStarts = new ArrayDeque<>();
@@ -101,6 +103,7 @@ public final class Exchange<P> implements AutoCloseable {
         this.stage = stage;
         this.memory = memory.part();
         unfinished = new ArrayList<>(stage.splits());
+        splitsAtStart = unfinished.size();
     }
 
     /** Sends the first tasks, for a reader that will come for their pages later. */
@@ -447,7 +450,7 @@ public final class Exchange<P> implements AutoCloseable {
                 stage.assign(attempt.unhedged(), this::hedgeIfIdle);
             }
         }
-        watchAfter(Math.clamp(age(attempt) / 2, doubtAfterNanos() / 2, SLOWEST_WATCH_NANOS), attempt);
+        watchAfter(Math.clamp(age(attempt) / 2, LEAST_WATCH_NANOS, SLOWEST_WATCH_NANOS), attempt);
     }
 
     /** A node whose replies all come late is left for any better. If there is none, it is only busy for as long as they do come. */
@@ -494,7 +497,7 @@ public final class Exchange<P> implements AutoCloseable {
      */
     private void hedgeOnBudget(Attempt attempt, boolean overdue) {
         boolean suspect = attempt.peer.isSuspect();
-        if (suspect || overdue) {
+        if ((suspect || overdue) && mayBeAStraggler(attempt)) {
             stage.assign(attempt.unhedged(), (node, splits) -> {
                 Peer other = exchanges.health.peer(node);
                 boolean promising = !other.isSuspect() && (suspect || !other.isOverloaded());
@@ -503,6 +506,12 @@ public final class Exchange<P> implements AutoCloseable {
                 }
             });
         }
+    }
+
+    /** Among small nodes, tasks that are late together show a burst of load, which their hedges would turn into an overload. */
+    private boolean mayBeAStraggler(Attempt attempt) {
+        return !exchanges.health.timings().areSparing()
+                || unfinished.size() - attempt.splits.size() <= splitsAtStart / 4;
     }
 
     /** Far overdue, on a node that answers promptly and has no queue. */

@@ -1,7 +1,7 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.net.state.Timings;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
 
 /** How long requests take for fragments of one shape. Thread-safe. */
@@ -31,8 +31,8 @@ final class LatencyTracker {
 
     /** A request that has taken longer than this is worth a hedge. */
     long patienceNanos(int shards, long fragmentBytes, Timings timings) {
- // Among small nodes a scan waits for the last of hundreds.
- int deviations = timings.areSparing() ? Ewma.USUAL_DEVIATIONS / 2 : Ewma.USUAL_DEVIATIONS;
+        // Among small nodes a scan waits for the last of hundreds.
+        int deviations = timings.areSparing() ? Ewma.USUAL_DEVIATIONS / 2 : Ewma.USUAL_DEVIATIONS;
         return LEAST_PATIENCE_NANOS
                 + NANOS_PER_BYTE * fragmentBytes
                 + (long) (travel.limitNanos(deviations) + shards * perShard.limitNanos(deviations));

@@ -134,8 +134,10 @@ final class ReplicaSelector {
     }
 
     private double cost(Split split, Candidate candidate, int splitsLeft) {
+        // A small node that could relay two ranges must not get both for that.
+        boolean sharesARequest = !(sparing && split.isRange());
         return candidate.busyNanos
-                + (candidate.given.isEmpty() ? newNodeCost(candidate, splitsLeft) : 0)
+                + (candidate.given.isEmpty() && sharesARequest ? newNodeCost(candidate, splitsLeft) : 0)
                 + (split.wasSetBackBy(candidate.node) ? SETBACK_NANOS : 0);
     }
 

@@ -20,7 +20,7 @@ final class RetryBudget {
     /** Only for leaving a suspect node. */
     private static final double RESERVE = MOST_SAVED / 2;
 
-    /** Small, since every coordinator may spend as much at once. */
+    /** Among small nodes it is also all that is saved above the reserve, since every coordinator and relay may spend as much at once. */
     private static final double MOST_SAVED_FOR_ONE = 5;
 
     /** Where all refuse nothing is earned, and somebody must find out when that is over. */
@@ -40,7 +40,8 @@ final class RetryBudget {
 
     /** @param replicas the nodes that could have given the answer */
     synchronized void earn(List<String> replicas) {
-        saved = Math.min(MOST_SAVED, saved + EARNED_BY_AN_ANSWER);
+        saved = Math.min(
+                timings.get().areSparing() ? RESERVE + MOST_SAVED_FOR_ONE : MOST_SAVED, saved + EARNED_BY_AN_ANSWER);
         double each = EARNED_BY_AN_ANSWER / Math.max(1, replicas.size() - 1);
         replicas.forEach(node -> spent.computeIfPresent(node, (_, before) -> before > each ? before - each : null));
     }

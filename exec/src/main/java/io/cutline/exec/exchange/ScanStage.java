@@ -48,6 +48,9 @@ final class ScanStage implements Stage<Packed> {
     /** Hedges overtake a few light scans of any node, at little cost. */
     private static final long MISSED_AFTER_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** A request and its reply wait for a small node's core about this often, at the two ends. */
+    private static final int QUEUES_ON_THE_WAY = 5;
+
     private final ExchangeManager exchanges;
     private final ExchangeManager.Job job;
     private final ExchangeManager.LocalWorker local;
@@ -298,10 +301,14 @@ final class ScanStage implements Stage<Packed> {
             if (!small || isBulk() || work.cpuNanos() >= LONG_SCAN_NANOS) {
                 return work.queue();
             }
+            long leastNanos = queuedNanos;
             for (String node : replicas) {
-                queuedNanos = Math.min(queuedNanos, exchanges.health.peer(node).queueNanosUnlessGone());
+                leastNanos = Math.min(leastNanos, exchanges.health.peer(node).queueNanosUnlessGone());
             }
-            return work.queue().withBottleneck(queuedNanos - exchanges.usualWait.nanos());
+            return new QueueDelay(
+                    Math.max(work.queue().lightNanos(), queuedNanos / QUEUES_ON_THE_WAY),
+                    work.queue().heavyNanos(),
+                    Math.max(0, leastNanos - exchanges.usualWait.nanos()));
         }
 
         @Override

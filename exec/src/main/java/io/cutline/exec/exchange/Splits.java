@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** Divides one node's scans into splits: one for each group if those are few, or else one for each range of groups. Thread-safe. */
 final class Splits {
@@ -40,8 +41,9 @@ final class Splits {
         }
         Chain chain = chain(job.index());
         splits.sort(Comparator.comparingInt(split -> chain.places().get(split.homeShard())));
-        int tasks = chain.tasksFor(splits.size());
-        int fanOut = branching.under(Timings.of(catalog.state())).fanOut();
+        Timings timings = Timings.of(catalog.state());
+        int tasks = timings.areSparing() ? setsAmong(splits) : chain.tasksFor(splits.size());
+        int fanOut = branching.under(timings).fanOut();
         boolean few = onRelay ? tasks <= fanOut : chain.nodes() <= branching.treeAbove();
         return few ? splits : ranges(job.index(), splits, Math.max(2, new Tree(fanOut).width(tasks)));
     }
@@ -73,11 +75,23 @@ final class Splits {
         return ranges;
     }
 
+    /** Small nodes get one task for each. */
+    private static int setsAmong(List<Split> groups) {
+        return 1
+                + (int) IntStream.range(1, groups.size())
+                        .filter(at -> beginsASet(groups, at))
+                        .count();
+    }
+
+    private static boolean beginsASet(List<Split> groups, int at) {
+        return !groups.get(at - 1).nodes().containsAll(groups.get(at).nodes());
+    }
+
     /** Between two sets of nodes, if that is within reach. A set whose groups lie in two ranges is asked twice. */
     private static int boundaryNear(int even, List<Split> groups, int reach) {
         for (int step = 0; step <= 2 * reach; step++) {
             int at = even + (step % 2 == 0 ? -step / 2 : (step + 1) / 2);
-            if (!groups.get(at - 1).nodes().containsAll(groups.get(at).nodes())) {
+            if (beginsASet(groups, at)) {
                 return at;
             }
         }

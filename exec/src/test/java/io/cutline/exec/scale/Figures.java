@@ -1,15 +1,15 @@
 package io.cutline.exec.scale;
 
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import io.cutline.simulation.SimNode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the clients saw in one phase, and what it cost. */
@@ -77,8 +77,8 @@ final class Figures {
     private final long beganNanos;
     private final long[] busyNanos;
     private final List<Map<String, Long>> endsBefore;
- private String busiest = "";
- private double seconds;
+    private String busiest = "";
+    private double seconds;
     private Map<String, Long> calls;
 
     Figures(String phase, SmallCluster cluster) {
@@ -87,8 +87,8 @@ final class Figures {
         beganNanos = cluster.sim.nowNanos();
         busyNanos = cluster.machines.stream().mapToLong(SmallMachine::busyNanos).toArray();
         calls = cluster.sim.callCounts();
- endsBefore = cluster.machines.stream().map(SmallMachine::callsByName).toList();
- }
+        endsBefore = cluster.machines.stream().map(SmallMachine::callsByName).toList();
+    }
 
     void end() {
         seconds = (double) (cluster.sim.nowNanos() - beganNanos) / 1e9;
@@ -96,7 +96,9 @@ final class Figures {
         Map<String, Long> before = calls;
         calls = cluster.sim.callCounts();
         calls.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
-        int most = Collections.max(IntStream.range(0, busyNanos.length).boxed().toList(), Comparator.comparingLong(number -> busyNanos[number]));
+        int most = Collections.max(
+                IntStream.range(0, busyNanos.length).boxed().toList(),
+                Comparator.comparingLong(number -> busyNanos[number]));
         Map<String, Long> ends = cluster.machines.get(most).callsByName();
         ends.replaceAll((name, count) -> count - endsBefore.get(most).getOrDefault(name, 0L));
         busiest = cluster.machines.get(most).name + " made or answered " + rates(ends, seconds, 4);
@@ -133,7 +135,8 @@ final class Figures {
                         busyPercent(0.9),
                         busyPercent(1),
                         busyPercent(0, SmallCluster.VOTERS, 1),
-                        busyPercent(SmallCluster.VOTERS, SmallCluster.VOTERS + cluster.shape.coordinators(), 1), busiest);
+                        busyPercent(SmallCluster.VOTERS, SmallCluster.VOTERS + cluster.shape.coordinators(), 1),
+                        busiest);
     }
 
     /** A second. */
@@ -148,9 +151,11 @@ final class Figures {
 
     /** A node takes its own pulse, with no message. */
     private static String rates(Map<String, Long> counts, double nodeSeconds, int most) {
-        return counts.entrySet().stream().filter(count -> !count.getKey().equals("peer.pulse"))
+        return counts.entrySet().stream()
+                .filter(count -> !count.getKey().equals("peer.pulse"))
                 .filter(count -> count.getValue() > 0.2 * nodeSeconds)
-                .sorted(Map.Entry.<String, Long>comparingByValue().reversed()).limit(most)
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(most)
                 .map(count -> "%s %.1f".formatted(count.getKey(), (double) count.getValue() / nodeSeconds))
                 .collect(Collectors.joining(", "));
     }

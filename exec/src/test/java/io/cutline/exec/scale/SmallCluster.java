@@ -11,6 +11,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.NodeTraits;
+import io.cutline.net.state.Timings;
 import io.cutline.raft.CallingRaft;
 import io.cutline.simulation.Simulation;
 import java.nio.file.Path;
@@ -84,7 +85,10 @@ final class SmallCluster {
                         .index("orders")
                         .flatMap(orders -> node.cuts.standingOf(orders).newest())
                         .isPresent()));
-        coordinators().forEach(node -> node.scans.door.shareAmong(shape.coordinators()));
+        for (SmallNode node : coordinators()) {
+            node.scans.door.shareAmong(shape.coordinators());
+            node.scans.door.pace(Timings.of(node.state()));
+        }
         return Duration.ofNanos(sim.nowNanos() - beganNanos);
     }
 

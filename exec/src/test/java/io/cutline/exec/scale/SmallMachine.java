@@ -1,6 +1,5 @@
 package io.cutline.exec.scale;
 
-import java.util.TreeMap;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.raft.CallingRaft;
 import io.cutline.simulation.SimCore;
@@ -9,6 +8,7 @@ import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 
@@ -87,10 +87,10 @@ public final class SmallMachine implements SimCore.Tariff {
     }
 
     Map<String, Long> callsByName() {
- return process == null ? new TreeMap<>() : process.callsByName();
- }
+        return process == null ? new TreeMap<>() : process.callsByName();
+    }
 
- long busyNanos() {
+    long busyNanos() {
         return core.busyNanos();
     }
 

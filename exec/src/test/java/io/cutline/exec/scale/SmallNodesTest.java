@@ -60,7 +60,7 @@ class SmallNodesTest {
             assertThat(phase.bulks.failures()).as("%s", phase).isEmpty();
             assertThat(phase.joins.millis(0.99)).as("%s", phase).isLessThan(400);
             assertThat(phase.callsOfEach("peer.ping")).as("%s", phase).isLessThan(12);
- assertThat(phase.cutAgeMillis(1)).as("%s", phase).isLessThan(5000);
+            assertThat(phase.cutAgeMillis(1)).as("%s", phase).isLessThan(5000);
         }
     }
 }

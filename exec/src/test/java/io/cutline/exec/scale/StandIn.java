@@ -23,7 +23,10 @@ final class StandIn {
         Map<String, Integer> settings = new HashMap<>(Map.of(
                 "seed",
                 1,
-                "nodes", 999, "coordinators", 58,
+                "nodes",
+                999,
+                "coordinators",
+                58,
                 "shards",
                 480,
                 "cores",

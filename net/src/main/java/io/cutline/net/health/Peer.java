@@ -38,7 +38,6 @@ public final class Peer {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration PATIENT_PROBE_TIMEOUT = Duration.ofSeconds(15);
 
-    private static final long SUSPECT_GAP_NANOS = Duration.ofMillis(100).toNanos();
     private static final long MOST_GAP_NANOS = Duration.ofMillis(500).toNanos();
     private static final long PROMPT_NANOS = Duration.ofMillis(40).toNanos();
     private static final int PROBES_TO_RECOVER = 3;
@@ -328,7 +327,8 @@ public final class Peer {
     public void probe() {
         synchronized (this) {
             long nowNanos = clock.nanoTime();
-            if (probing || nowNanos - probedNanos < Math.max(gapNanos(), probesOwed > 0 ? SUSPECT_GAP_NANOS : 0)) {
+            long suspectGapNanos = probesOwed > 0 ? timings.get().lookEvery().toNanos() : 0;
+            if (probing || nowNanos - probedNanos < Math.max(gapNanos(), suspectGapNanos)) {
                 return;
             }
             probing = true;

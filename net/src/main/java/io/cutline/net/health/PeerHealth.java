@@ -44,6 +44,8 @@ public final class PeerHealth {
     /** Among small nodes there is one routine ping a tick, and this many urgent ones. */
     private static final int SPARING_URGENT_PINGS_PER_TICK = 3;
 
+    private static final int SPARING_TICKS = 3;
+
     private static final long WATCH_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long OPINION_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -103,8 +105,8 @@ public final class PeerHealth {
         OptionalLong askedAboutNanos = OptionalLong.empty();
         long watchedNanos;
 
- /** When it was last watched for this node's own sake, and not only for an opinion. */
- OptionalLong neededNanos = OptionalLong.empty();
+        /** When it was last watched for this node's own sake, and not only for an opinion. */
+        OptionalLong neededNanos = OptionalLong.empty();
 
         long pingedInTick;
 
@@ -233,7 +235,9 @@ public final class PeerHealth {
     /** Small nodes also give up on one that is both dead and listed as down. */
     private boolean isNeeded(Pinged peer, long now) {
         return now - peer.neededNanos.orElse(now - 2 * WATCH_NANOS) <= WATCH_NANOS
-                && !(timings.areSparing() && !listed.isUp(peer.name) && peer(peer.name).isDead());
+                && !(timings.areSparing()
+                        && !listed.isUp(peer.name)
+                        && peer(peer.name).isDead());
     }
 
     private void watchForOthers(String node) {
@@ -535,12 +539,23 @@ public final class PeerHealth {
         backlogs.values().removeIf(spread -> spread.lowNanos() < BACKLOG_NANOS);
         Predicate<Pinged> urgent = peer -> !peer.questions.isEmpty()
                 || (timings.areSparing() && now - peer.askedAboutNanos.orElse(now - OPINION_NANOS) < OPINION_NANOS)
-                || ((!timings.areSparing() || isNeeded(peer, now)) && (peer.trips.isInDoubt(now) || (peer.takesWrites && (peer.writeTrips.isInDoubt(now) || disk.isSlow()))));
+                || (isWorthHaste(peer, now)
+                        && (peer.trips.isInDoubt(now)
+                                || (peer.takesWrites && (peer.writeTrips.isInDoubt(now) || disk.isSlow()))));
         return turns(urgent)
                 .flatMap(peer -> peer.takesWrites
                         ? Stream.of(preparePing(peer, now), prepareWritePing(peer, now))
                         : Stream.of(preparePing(peer, now)))
                 .toList();
+    }
+
+    /** A small node that is slow and still answers is likely to be overloaded, and its dozens of peers must not all ping it the more. */
+    private boolean isWorthHaste(Pinged peer, long now) {
+        return !timings.areSparing()
+                || (isNeeded(peer, now)
+                        && (peer.votesAlongside
+                                || ticks - peer.pingedInTick >= SPARING_TICKS
+                                || peer(peer.name).nanosSinceHeard() > 2 * TICK.toNanos()));
     }
 
     private Stream<Pinged> turns(Predicate<Pinged> urgent) {
