@@ -71,7 +71,7 @@ final class CodedTexts implements Texts {
     @Override
     public Reader reader() {
         return new Reader() {
-            private final Numbers.Reader bounds = starts.new Reader();
+            private final Numbers.Cursor bounds = starts.new Cursor();
             private final IndexInput in = file.clone();
             private CodeTable codes;
             private byte[] buffer = BytesRef.EMPTY_BYTES;

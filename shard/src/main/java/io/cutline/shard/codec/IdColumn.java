@@ -151,8 +151,8 @@ final class IdColumn {
     }
 
     final class Finder implements IdFinder {
-        private final Numbers.Reader starts = bucketStarts.new Reader();
-        private final Numbers.Reader entries = table.new Reader();
+        private final Numbers.Cursor starts = bucketStarts.new Cursor();
+        private final Numbers.Cursor entries = table.new Cursor();
         private final Texts.Reader spellings = ids.reader();
         private BytesRef wanted;
         private int print;

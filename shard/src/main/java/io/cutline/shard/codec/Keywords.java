@@ -70,10 +70,10 @@ record Keywords(CodedTexts blocks) implements Texts {
             private final BytesRefBuilder keyword = new BytesRefBuilder();
             private int block = -1;
 
-            /** The block's bytes if they are too many to keep, or else null. */
+            // The block's bytes if they are too many to keep, or else null.
             private Reference<byte[]> wide;
 
-            /** The ordinal of the keyword that was last spelled. */
+            // The ordinal of the keyword that was last spelled.
             private int at;
 
             @Override

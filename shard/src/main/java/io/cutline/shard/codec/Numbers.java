@@ -30,7 +30,7 @@ final class Numbers {
     }
 
     /** Reads in any order, and quickest in sequence. For one thread. */
-    final class Reader {
+    final class Cursor {
         /** After so many reads of one block, the next is unpacked whole. */
         private static final int READS_OF_A_SCAN = NumberBlock.SIZE / 4;
 

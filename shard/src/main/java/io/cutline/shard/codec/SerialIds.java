@@ -23,7 +23,7 @@ record SerialIds(byte[] prefix, int width, Numbers numbers) implements Texts {
 
     @Override
     public Reader reader() {
-        Numbers.Reader serials = numbers.new Reader();
+        Numbers.Cursor serials = numbers.new Cursor();
         BytesRefBuilder id = new BytesRefBuilder();
         id.append(prefix, 0, prefix.length);
         return index -> {

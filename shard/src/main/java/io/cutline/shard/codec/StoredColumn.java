@@ -15,7 +15,7 @@ import org.apache.lucene.util.BytesRef;
 record StoredColumn(Numbers numbers, int keywords, Texts texts, Presence presence) {
     final class AsNumbers extends NumericDocValues {
         private final Presence.Walk walk;
-        private final Numbers.Reader values = numbers.new Reader();
+        private final Numbers.Cursor values = numbers.new Cursor();
 
         AsNumbers() throws IOException {
             walk = presence.new Walk();
@@ -93,7 +93,7 @@ record StoredColumn(Numbers numbers, int keywords, Texts texts, Presence presenc
 
     final class AsKeywords extends SortedDocValues {
         private final Presence.Walk walk;
-        private final Numbers.Reader ordinals = numbers.new Reader();
+        private final Numbers.Cursor ordinals = numbers.new Cursor();
         private final Texts.Reader spellings = texts.reader();
 
         AsKeywords() throws IOException {

@@ -145,7 +145,7 @@ public final class Conversion extends NeededEntries {
                 };
             }
 
-            /** Every block is checked as it is read. */
+            // Every block is checked as it is read.
             @Override
             public void checkIntegrity() {}
         };

@@ -112,7 +112,8 @@ final class Merges extends FilterMergePolicy {
                 bytesOf(segment) * known.get(segment.info.name).needed().cardinality() / segment.info.maxDoc();
         return segments.stream()
                 .filter(segment -> converting == null && !inconvertible.contains(segment.info.name))
-                .filter(segment -> known.get(segment.info.name) instanceof Served kept && kept.isOlder())
+                .filter(segment -> known.containsKey(segment.info.name)
+                        && known.get(segment.info.name).isOlder())
                 .min(Comparator.comparingLong(keptBytes))
                 .filter(segment -> 2 * keptBytes.applyAsLong(segment) + SPARE_DISK_BYTES <= freeDiskBytes.getAsLong())
                 .map(segment -> {

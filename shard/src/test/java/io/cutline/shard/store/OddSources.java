@@ -61,7 +61,7 @@ final class OddSources {
 
     private void maybe(List<String> members, String key, Supplier<String> value) {
         if (!odd()) {
-            members.add(gap() + string(key) + gap() + ":" + gap() + (odd() && odd() ? "null" : value.get()) + gap());
+            members.add(gap() + string(key) + gap() + ":" + gap() + (veryOdd() ? "null" : value.get()) + gap());
         }
     }
 
@@ -141,7 +141,7 @@ final class OddSources {
     private String string(String text) {
         String alsoEscaped = odd() ? pick("/", "<>&", "<>&='", "é") : "";
         boolean ascii = odd();
-        boolean erratic = odd() && odd();
+        boolean erratic = veryOdd();
         String hex = odd() ? "\\u%04X" : "\\u%04x";
         StringBuilder json = new StringBuilder("\"");
         text.chars().forEach(unit -> {
@@ -160,7 +160,11 @@ final class OddSources {
     }
 
     private String gap() {
-        return odd() && odd() ? pick(" ", "\t", "\r\n  ") : "";
+        return veryOdd() ? pick(" ", "\t", "\r\n  ") : "";
+    }
+
+    private boolean veryOdd() {
+        return odd() && random.nextInt(tidiness) == 0;
     }
 
     private boolean odd() {
