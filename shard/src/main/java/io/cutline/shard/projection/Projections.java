@@ -251,6 +251,12 @@ public final class Projections implements AutoCloseable {
                 .flatMap(demand -> demand.read(readers, need.fields(), search)));
     }
 
+    /** Says that a scan of that join index sorts by this field, and so compares it with a bound. */
+    public void noteSort(Learner learner, SharedField field) {
+        Optional.ofNullable(joined.get(new Joint(learner.field(), learner.origin())))
+                .ifPresent(demand -> demand.wanted.ask(List.of(), List.of(field), List.of()));
+    }
+
     /** As {@link JoinIndices#locate}. */
     public Optional<List<NumberSet>> locate(Origin origin, Vector keys) {
         return joined.values().stream()

@@ -3,6 +3,8 @@ package io.cutline.shard.scan;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.SharedField;
+import io.cutline.shard.slab.MaskTest;
+import io.cutline.shard.slab.Stored;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +14,7 @@ import org.apache.lucene.util.IntroSelector;
 /** Gives a sorting sink the best matches of a projection first, so that its bound spares the rest from being read. */
 final class BestRuns extends IntroSelector {
     private static final int FIRST_BATCH_ROWS = 128;
-    private static final int MOST_ROWS_HELD = 1 << 15;
+    private static final int MOST_ROWS_HELD = 1 << 11;
 
     private final SharedField field;
     private final Ranking ranking;
@@ -23,6 +25,9 @@ final class BestRuns extends IntroSelector {
     private final int[] someHandles = new int[Scan.RUN_ROWS];
     private CodeReader codes;
     private long bound;
+
+    /** It sends early at first, since a bound spares most rows from being listed at all. */
+    private int rowsHeld = 2 * FIRST_BATCH_ROWS;
 
     /** For each match in order of arrival: its source, its row and its handle. */
     private int[] matches = {};
@@ -60,7 +65,49 @@ final class BestRuns extends IntroSelector {
             ranks[size] = ranking.of(codes.isNull(rows[i]), ranks[first + i]);
             size += ranks[size] >= bound ? 1 : 0;
         }
-        return size < MOST_ROWS_HELD || send();
+        if (size < rowsHeld) {
+            return true;
+        }
+        rowsHeld = Math.min(2 * rowsHeld, MOST_ROWS_HELD);
+        return send();
+    }
+
+    /** Whether some row of a run may be within the sink's bound. */
+    boolean mayWant(SlabRows run) {
+        bound = ranking.ofBound(sink.bound());
+        return ranking.ofColumn(run.codes(field)) >= bound;
+    }
+
+    /** A test that clears a run's rows as the bound passes them, where the run can test their codes by masks. */
+    MaskTest withinBound(SlabRows run, Stored column) {
+        boolean possible = !(ranking.nullsFirst() && run.codes(field).hasNulls());
+        return new MaskTest() {
+            private long tested = Long.MIN_VALUE;
+            private MaskTest test;
+
+            @Override
+            public int keepEntries(int[] blocks, int[] entries, int count) {
+                return isCurrent() ? test.keepEntries(blocks, entries, count) : count;
+            }
+
+            @Override
+            public void keep(int[] words, long[] masks, int count) {
+                if (isCurrent()) {
+                    test.keep(words, masks, count);
+                }
+            }
+
+            /** False while there is nothing to test. */
+            private boolean isCurrent() {
+                if (possible && bound > tested) {
+                    tested = bound;
+                    test = ranking.descending()
+                            ? run.slab.between(column, bound, Long.MAX_VALUE, false)
+                            : run.slab.between(column, Long.MIN_VALUE, ~bound, false);
+                }
+                return test != null;
+            }
+        };
     }
 
     /** Gives what it holds, and says whether the sink wants more. Each round takes more, in case the sink wants very many. */

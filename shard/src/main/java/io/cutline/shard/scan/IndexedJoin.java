@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.Reservation;
 import io.cutline.shard.ScanSpec;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -93,7 +95,7 @@ final class IndexedJoin implements JoinScanner {
                         .toList(),
                 driving.givesPlaces(),
                 driving.match() == IndexJoin.Match.MEMBER_ONCE ? SlabQuery.Amount.MEMBERS : SlabQuery.Amount.ALL_ROWS);
-        need = query.need(keys.getFirst(), keys.subList(1, keys.size()), 0, 0);
+        need = query.need(keys.getFirst(), keys.subList(1, keys.size()), List.of(), 0, 0);
     }
 
     @Override
@@ -139,7 +141,11 @@ final class IndexedJoin implements JoinScanner {
                             memory,
                             rows -> reservation.cover(bytes + BYTES_PER_LISTED * rows));
             if (further != null && (untestable.isEmpty() || names != null)) {
-                Function<Scanner.Rows, SlabScan> scans = sink -> new SlabScan(query, projected, names, further, sink);
+                BiFunction<Optional<SortKey>, Scanner.Rows, SlabScan> scans = (sort, sink) -> {
+                    sort.ifPresent(key -> projections.noteSort(
+                            learnt.getFirst().learner(), query.fields().apply(key.column())));
+                    return new SlabScan(query, projected, names, further, sink);
+                };
                 opened = Optional.of(new SlabMorsels(projected, query, scans, driving, numbers, from, reservation));
             }
             return opened;

@@ -83,7 +83,11 @@ final class KeyedScan {
         List<SharedField> sorted =
                 sort.stream().map(key -> query.fields().apply(key.column())).toList();
         return query.need(
-                keys.field(), sorted, rows * readers.size(), keys.values().size() * perKey * readers.size());
+                keys.field(),
+                sorted,
+                sorted,
+                rows * readers.size(),
+                keys.values().size() * perKey * readers.size());
     }
 
     /** Errs high, and is 0 where it cannot tell. */

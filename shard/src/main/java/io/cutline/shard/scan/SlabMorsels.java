@@ -16,7 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** A join's work on some slabs. Small slabs share a morsel, and a large one is divided by its slots. */
@@ -28,7 +28,7 @@ final class SlabMorsels implements Morsels {
 
     private final ProjectedRows projected;
     private final SlabQuery query;
-    private final Function<Scanner.Rows, SlabScan> scans;
+    private final BiFunction<Optional<SortKey>, Scanner.Rows, SlabScan> scans;
     private final IndexJoin join;
     private final List<LearntNumbers> numbers;
     private final int fromPlace;
@@ -39,7 +39,7 @@ final class SlabMorsels implements Morsels {
     SlabMorsels(
             ProjectedRows projected,
             SlabQuery query,
-            Function<Scanner.Rows, SlabScan> scans,
+            BiFunction<Optional<SortKey>, Scanner.Rows, SlabScan> scans,
             IndexJoin join,
             List<LearntNumbers> numbers,
             int fromPlace,
@@ -86,8 +86,9 @@ final class SlabMorsels implements Morsels {
 
     @Override
     public long scan(int morsel, Optional<SortKey> first, Scanner.Rows sink) {
-        SlabScan scan = scans.apply(sink);
-        scan.run(morsels.get(morsel), first.filter(this::isRanked));
+        Optional<SortKey> sort = first.filter(this::isRanked);
+        SlabScan scan = scans.apply(sort, sink);
+        scan.run(morsels.get(morsel), sort);
         return scan.visited();
     }
 

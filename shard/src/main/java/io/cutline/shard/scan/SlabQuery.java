@@ -50,9 +50,9 @@ record SlabQuery(
     }
 
     /** @param more fields that are read besides */
-    Need need(SharedField key, List<SharedField> more, long rows, double cost) {
+    Need need(SharedField key, List<SharedField> more, List<SharedField> sortedBy, long rows, double cost) {
         Set<SharedField> read = new HashSet<>(more);
-        Set<SharedField> filtered = new HashSet<>();
+        Set<SharedField> filtered = new HashSet<>(sortedBy);
         for (CodeCondition condition : conditions) {
             read.add(condition.field());
             if (condition instanceof InRanges

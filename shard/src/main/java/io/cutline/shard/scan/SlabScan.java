@@ -4,6 +4,7 @@ import io.cutline.core.cpu.Effort;
 import io.cutline.core.expr.SortKey;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.CodeSet;
+import io.cutline.shard.column.SharedField;
 import io.cutline.shard.projection.ProjectedRows;
 import io.cutline.shard.slab.MaskTest;
 import io.cutline.shard.slab.Probe;
@@ -76,8 +77,31 @@ final class SlabScan {
         if (sort.isEmpty() || query.oneRowEach()) {
             return all(work, output::add) && output.flush();
         }
-        BestRuns best = new BestRuns(query.fields().apply(sort.get().column()), Ranking.of(sort.get()), output, sink);
-        return all(work, best::add) && best.send();
+        SharedField field = query.fields().apply(sort.get().column());
+        BestRuns best = new BestRuns(field, Ranking.of(sort.get()), output, sink);
+        // Sorts mostly ask for the newest rows, so the tails' bound often spares whole runs.
+        if (!work.stream().allMatch(each -> tail(each.slab(), each.wanted(), best::add)) || !best.send()) {
+            return false;
+        }
+        for (Work each : work) {
+            SlabRows run = runOf(each.slab(), each.wanted());
+            if (best.mayWant(run) && bind(run, true)) {
+                maskTests.addFirst(best.withinBound(run, projected.columns().get(field)));
+                if (!probe.run(run.slab, run.wanted, maskTests, detail(), passing(run, best::add))) {
+                    return false;
+                }
+            }
+        }
+        return best.send();
+    }
+
+    private SlabRows runOf(SlabView slab, Wanted wanted) {
+        return new SlabRows(slab, slab.runRows(), wanted, projected.columns());
+    }
+
+    private boolean tail(SlabView slab, Wanted wanted, Matches out) {
+        SlabRows tail = new SlabRows(slab, slab.tailRows(), wanted, projected.columns());
+        return !bind(tail, false) || probe.tail(slab, wanted, passing(tail, out));
     }
 
     private boolean all(List<Work> work, Matches out) {
@@ -85,11 +109,10 @@ final class SlabScan {
             Wanted wanted = query.oneRowEach() ? each.wanted().fresh() : each.wanted();
             Supplier<int[]> repeats = query.amount() == SlabQuery.Amount.MEMBERS ? wanted.leaveOutRepeats() : null;
             SlabView slab = each.slab();
-            SlabRows tail = new SlabRows(slab, slab.tailRows(), wanted, projected.columns());
-            if (bind(tail, false) && !probe.tail(slab, wanted, passing(tail, out))) {
+            if (!tail(slab, wanted, out)) {
                 return false;
             }
-            SlabRows run = new SlabRows(slab, slab.runRows(), wanted, projected.columns());
+            SlabRows run = runOf(slab, wanted);
             if (bind(run, true) && !probe.run(slab, wanted, maskTests, detail(), passing(run, out))) {
                 return false;
             }

@@ -12,6 +12,10 @@ import org.apache.lucene.util.ArrayUtil;
  */
 final class Planes {
     private static final int MOST_PLANES = 8;
+
+    /** Only a range narrower than one part in this many of a wide column's is likely to rule out whole blocks. */
+    private static final int NARROW_SHARE = 128;
+
     private static final int WORDS_AT_ONCE = 256;
     private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
 
@@ -22,17 +26,23 @@ final class Planes {
     /** How many lower bits it leaves out. */
     private final int shift;
 
-    private Planes(PackedColumn column, MemorySegment memory, int planes) {
+    /** For each block of slots, the highest 16 bits of its rows' lowest code, and then those of their highest. */
+    private final char[] extremes;
+
+    private Planes(PackedColumn column, MemorySegment memory, int planes, int blocks) {
+        extremes = new char[2 * blocks];
         this.column = column;
         this.memory = memory;
         this.planes = planes;
         shift = column.packing().bits() - planes;
     }
 
-    static Planes of(PackedColumn column, int rows, NativeMemory from, Runnable checkpoint) {
+    static Planes of(PackedColumn column, Run run, Runnable checkpoint) {
+        int rows = run.table().size();
         int planes = Math.min(MOST_PLANES, column.packing().bits());
         int words = Math.ceilDiv(rows, Long.SIZE);
-        Planes made = new Planes(column, from.allocate(Long.BYTES * ((long) words * planes + 1)), planes);
+        Planes made = new Planes(
+                column, run.memory().allocate(Long.BYTES * ((long) words * planes + 1)), planes, run.blocks());
         long[] bytes = new long[Long.BYTES];
         for (int word = 0; word < words; word++) {
             if (word % WORDS_AT_ONCE == 0) {
@@ -40,7 +50,29 @@ final class Planes {
             }
             made.turn(word, Math.min(Long.SIZE, rows - Long.SIZE * word), bytes);
         }
+        for (int block = 0; block < run.blocks(); block++) {
+            if (block % Long.SIZE == 0) {
+                checkpoint.run();
+            }
+            made.findExtremes(block, (int) run.bounds(block), (int) (run.bounds(block) >>> Integer.SIZE));
+        }
         return made;
+    }
+
+    private int highBits(long packed) {
+        return (int) (packed >>> Math.max(0, shift + planes - Character.SIZE));
+    }
+
+    private void findExtremes(int block, int from, int to) {
+        int lowest = Character.MAX_VALUE;
+        int highest = 0;
+        for (int row = from; row < to; row++) {
+            int bits = highBits(column.packed().get(row));
+            lowest = Math.min(lowest, bits);
+            highest = Math.max(highest, bits);
+        }
+        extremes[2 * block] = (char) lowest;
+        extremes[2 * block + 1] = (char) highest;
     }
 
     private void turn(int word, int rows, long[] bytes) {
@@ -121,6 +153,24 @@ final class Planes {
             for (int i = 0, end = column.hasNulls() ? count : 0; i < end; i++) {
                 masks[i] &= ~column.nullsOf(words[i]);
             }
+        }
+
+        @Override
+        public int keepEntries(int[] blocks, int[] entries, int count) {
+            int from = highBits(low);
+            int to = highBits(high);
+            if (flip != 0
+                    || shift == 0
+                    || NARROW_SHARE * (to - from) > highBits(column.packing().highest())) {
+                return count;
+            }
+            int kept = 0;
+            for (int i = 0; i < count; i++) {
+                int at = Math.min(2 * blocks[entries[i]], extremes.length - 2);
+                entries[kept] = entries[i];
+                kept += ~((to - extremes[at]) | (extremes[at + 1] - from)) >>> 31;
+            }
+            return kept;
         }
 
         /**

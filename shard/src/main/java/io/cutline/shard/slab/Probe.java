@@ -46,6 +46,7 @@ public final class Probe {
     private int count;
 
     private final long[] scratch = new long[MASKS_AT_ONCE];
+    private final int[] ahead = new int[ENTRIES_AT_ONCE];
     private final long[] chosen = new long[ENTRIES_AT_ONCE];
     private final long[] bounds = new long[ENTRIES_AT_ONCE];
     private final int mostRows;
@@ -132,9 +133,15 @@ public final class Probe {
         for (int first = 0; first < wanted.count && blocks > 0 && more; first += ENTRIES_AT_ONCE) {
             int some = Math.min(ENTRIES_AT_ONCE, wanted.count - first);
             for (int i = 0; i < some; i++) {
-                int block = Math.min(wanted.blocks[first + i], blocks - 1);
-                long inRun = (long) (wanted.blocks[first + i] - blocks) >> 63;
-                chosen[i] = Long.compress(wanted.open(first + i) & inRun, run.withRows(block));
+                ahead[i] = first + i;
+            }
+            for (int i = 0; i < tests.size(); i++) {
+                some = tests.get(i).keepEntries(wanted.blocks, ahead, some);
+            }
+            for (int i = 0; i < some; i++) {
+                int block = Math.min(wanted.blocks[ahead[i]], blocks - 1);
+                long inRun = (long) (wanted.blocks[ahead[i]] - blocks) >> 63;
+                chosen[i] = Long.compress(wanted.open(ahead[i]) & inRun, run.withRows(block));
                 bounds[i] = run.bounds(block);
             }
             long sum = 0;
@@ -143,7 +150,7 @@ public final class Probe {
             }
             fetched = sum;
             for (int i = 0; i < some; i++) {
-                spread(first + i, chosen[i], bounds[i]);
+                spread(ahead[i], chosen[i], bounds[i]);
             }
             Effort.spend(Long.BYTES * (long) some);
         }

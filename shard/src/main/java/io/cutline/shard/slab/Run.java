@@ -145,7 +145,7 @@ final class Run {
 
         for (Stored column : aids.filtered()) {
             if (table.codes(column) != null && !planes.containsKey(column)) {
-                planes.put(column, Planes.of(table.codes(column), table.size(), memory, checkpoint));
+                planes.put(column, Planes.of(table.codes(column), this, checkpoint));
             }
         }
         for (Link link : aids.links()) {

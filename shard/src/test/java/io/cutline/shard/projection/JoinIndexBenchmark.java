@@ -6,9 +6,13 @@ import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
@@ -66,6 +70,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.util.LongHeap;
 
 /**
  * What a worker pays for Harborline's joins at the real size: 286 million orders in 34 shards, against 60 million suppliers that have
@@ -205,6 +210,7 @@ final class JoinIndexBenchmark {
                         >> 20,
                 demand.keeper.projection().orElseThrow().heapBytes() >> 20);
         measure("as a node has it", requests);
+        measureNewest(requests);
 
         mix(100, requests, () -> {});
         mix(150, requests, () -> {});
@@ -218,9 +224,9 @@ final class JoinIndexBenchmark {
         return shards.stream().map(shard -> shard.reader(shard.seqNo.get())).toList();
     }
 
-    private Optional<Morsels> open(Query query, List<IndexJoin> joins) {
+    private Optional<Morsels> open(ScanSpec spec, List<IndexJoin> joins) {
         return new IndexedJoins(projections, workshop.cache(), (_, _) -> {})
-                .scanner(INDEX, query.spec(), joins, _ -> {})
+                .scanner(INDEX, spec, joins, _ -> {})
                 .open(cut, 0, joins.getFirst().size(), _ -> {});
     }
 
@@ -244,7 +250,8 @@ final class JoinIndexBenchmark {
                 return answer(ranges, MadeUpOrigin::renumbering);
             }
         });
-        IntStream.range(0, joins.size()).forEach(i -> open(MadeUpJoins.ALL.get(i), joins.get(i)));
+        IntStream.range(0, joins.size())
+                .forEach(i -> open(MadeUpJoins.ALL.get(i).spec(), joins.get(i)));
         demand = projections.joinIndicesOf(INDEX).getFirst();
         List<IndexJoin> both =
                 joins.stream().filter(some -> some.size() > 1).findFirst().orElseThrow();
@@ -350,7 +357,7 @@ final class JoinIndexBenchmark {
     /** On as many threads as the caller's task can have. */
     private void answer(Request request) {
         LongAdder digest = new LongAdder();
-        try (Morsels morsels = open(request.query(), request.joins()).orElseThrow()) {
+        try (Morsels morsels = open(request.query().spec(), request.joins()).orElseThrow()) {
             CpuScheduler.forEach(
                     morsels.count(),
                     morsel -> morsels.scan(morsel, Optional.empty(), batch -> {
@@ -400,6 +407,50 @@ final class JoinIndexBenchmark {
                                         kind.getValue().getAverage(),
                                         kind.getValue().getMax()))
                         .collect(Collectors.joining(", ")));
+    }
+
+    /** The newest rows of {@code spend}'s suppliers, by a sort with a bound. They are checked against the same scan without one. */
+    private void measureNewest(List<Request> requests) {
+        var spec = new ScanSpec(MadeUpJoins.COLUMNS, Expr.TRUE, List.of(), List.of(3));
+        List<List<IndexJoin>> sets = requests.stream()
+                .filter(request -> request.query().kind() == Kind.SPEND)
+                .map(Request::joins)
+                .toList();
+        List<Object> expected = sets.stream()
+                .map(joins -> hundredth(spec, joins, Optional.empty()))
+                .toList();
+        long nanos = 0;
+        for (int round = 0; round < 10; round++) {
+            nanos = -ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            if (!sets.stream()
+                    .map(joins -> hundredth(spec, joins, Optional.of(new SortKey(3, true, true))))
+                    .toList()
+                    .equals(expected)) {
+                throw new AssertionError("a sort lost rows");
+            }
+            nanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        }
+        print("CPU-ms for the newest hundred rows of a set: %.1f", nanos / 1e6 / sets.size());
+    }
+
+    private Object hundredth(ScanSpec spec, List<IndexJoin> joins, Optional<SortKey> sort) {
+        LongHeap newest = new LongHeap(100);
+        Scanner.Rows sink = new Scanner.Rows() {
+            @Override
+            public boolean accept(Batch rows) {
+                Arrays.stream(((LongVector) rows.column(0)).values()).forEach(newest::insertWithOverflow);
+                return true;
+            }
+
+            @Override
+            public Object bound() {
+                return newest.size() < 100 ? null : newest.top();
+            }
+        };
+        try (Morsels morsels = open(spec, joins).orElseThrow()) {
+            IntStream.range(0, morsels.count()).forEach(morsel -> morsels.scan(morsel, sort, sink));
+        }
+        return sink.bound();
     }
 
     /** An open loop of the workload's mix for ten seconds, beside its writes. {@code latest} and {@code buyer} read no slab. */
