@@ -205,7 +205,7 @@ async function fitsAThousandNodes() {
 
 try {
   for (const step of [opensWithAStrictPolicy, opensWithTheSchemaAndAnExample, keepsAHistory, completes, marksErrorsInPlace,
-    keepsValuesExact, chartsAndNeverReadsDataAsMarkup, drawsThePlan, pinsACut, cancels, showsAFailover, fitsAThousandNodes]) {
+    keepsValuesExact, pinsACut, chartsAndNeverReadsDataAsMarkup, drawsThePlan, cancels, showsAFailover, fitsAThousandNodes]) {
     console.log(step.name);
     await step();
     assert.deepEqual(faults, []);
