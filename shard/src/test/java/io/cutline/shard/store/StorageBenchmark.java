@@ -178,7 +178,7 @@ final class StorageBenchmark {
     }
 
     private void scan(Column column, Expr filter) {
-        try (ShardReader reader = Scans.open(shard, shard.maxSeqNo())) {
+        try (ShardReader reader = ((Shard.Opened.Ready) shard.openReader(shard.maxSeqNo())).reader()) {
             store.scanner(OneShard.INDEX, new ScanSpec(List.of(column), filter, List.of(), List.of(0)))
                     .scan(reader, -1, (_, _) -> true);
         }
