@@ -28,7 +28,6 @@ import io.cutline.plan.physical.PhysicalPlanner;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardStore;
-import io.cutline.sql.parse.Query;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
