@@ -102,8 +102,9 @@ final class Keeper {
 
     private static List<LiveShard> lacking(Projection kept, List<LiveShard> shards, List<Stored> columns) {
         return shards.stream()
-                .filter(shard -> !(kept.memberOf(shard) instanceof Member member
-                        && member.columns().containsAll(columns)))
+                .filter(shard -> Optional.ofNullable(kept.memberOf(shard))
+                        .filter(member -> member.columns().containsAll(columns))
+                        .isEmpty())
                 .toList();
     }
 
@@ -317,7 +318,8 @@ final class Keeper {
     void mergeAtRandom(List<ShardReader> readers) {
         projection().ifPresent(kept -> {
             for (ShardReader reader : readers) {
-                if (kept.memberOf(((PartsReader) reader).source()) instanceof Member member) {
+                Member member = kept.memberOf(((PartsReader) reader).source());
+                if (member != null) {
                     member.raiseFloor(reader.seqNo());
                 }
             }

@@ -387,8 +387,8 @@ final class Projection implements AutoCloseable {
         crew.map(returning.size(), i -> {
             crew.checkpoint().run();
             Member member = returning.get(i);
-            return live[member.number] =
-                    member.resume(saved.get(member.shard).seqNo(), source, slabs, this::requireRoom);
+            live[member.number] = member.resume(saved.get(member.shard).seqNo(), source, slabs, this::requireRoom);
+            return member;
         });
         Sight now = sightOf(members(), Member::followed, 0);
         crew.forEach(

@@ -309,9 +309,10 @@ public final class Projections implements AutoCloseable {
                 .forEach((field, numbers) -> field.learntAt(workshop.tick(), numbers));
         for (Demand demand : joined.values()) {
             demand.wanted.keepLinks(learners.values());
+            Demand earlier = plain.get(demand.key);
             if (!learners.containsValue(demand.learner)) {
                 demand.forget();
-            } else if (plain.get(demand.key) instanceof Demand earlier
+            } else if (earlier != null
                     && joinIndexBy(demand.key).isPresent()
                     && (earlier.keeper.projection().isEmpty() || demand.keeper.serves())) {
                 earlier.forget();

@@ -92,7 +92,8 @@ final class SavedJoins implements AutoCloseable {
 
     /** Whether the index's join indices are on their way from their files, so that no others should be built. */
     boolean isRestoring(UUID index) {
-        return byIndex.get(index) instanceof OfIndex own && own.isRestoring();
+        OfIndex own = byIndex.get(index);
+        return own != null && own.isRestoring();
     }
 
     boolean areReady() {

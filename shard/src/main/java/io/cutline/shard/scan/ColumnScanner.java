@@ -58,7 +58,9 @@ public final class ColumnScanner implements Scanner {
         try (ProjectedRows projected = projections
                 .read(readers, keyed.need(sort, readers), keyed::seek)
                 .orElse(null)) {
-            if (projected != null && keyed.open(projected, sink).orElse(null) instanceof SlabScan scan) {
+            SlabScan scan =
+                    projected == null ? null : keyed.open(projected, sink).orElse(null);
+            if (scan != null) {
                 rest = scan.run(SlabScan.Work.of(projected), sort) ? projected.others() : List.of();
                 visited = scan.visited();
             }

@@ -202,7 +202,8 @@ final class IndexedJoin implements JoinScanner {
             int member = projected.members().get(i);
             for (Slice slice : Slice.of(List.of(readers.get(i)))) {
                 boolean few = scan.all(slice, (_, rows, count) -> {
-                    charge.accept(listed[0] += count);
+                    listed[0] += count;
+                    charge.accept(listed[0]);
                     Arrays.stream(rows, 0, count)
                             .forEach(row ->
                                     names.add(RowName.of(member, slice.part().seqNo(row))));

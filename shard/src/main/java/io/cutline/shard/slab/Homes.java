@@ -314,7 +314,7 @@ public final class Homes {
     private void list(int id, int row, List<LongStream.Builder> byShard) {
         int home = of(id);
         if (home != NONE && slotOf(home) >= slots(slabOf(home)).base()) {
-            long number = slotOf(home) - slots(slabOf(home)).base();
+            long number = (long) slotOf(home) - slots(slabOf(home)).base();
             byShard.get(slabOf(home)).add(number << Integer.SIZE | row);
         }
         for (int shard = 0; shard < shards && aliased.get(id); shard++) {

@@ -140,8 +140,8 @@ public final class KeyIds {
 
     /** Each value's id, or {@link #NONE}. */
     public int[] find(Vector keys) {
-        if (ObjectVector.codesOf(keys) instanceof CodedText coded
-                && coded.dictionary().equals(dictionary)) {
+        CodedText coded = ObjectVector.codesOf(keys);
+        if (coded != null && coded.dictionary().equals(dictionary)) {
             return coded.codes();
         }
         int[] rows =

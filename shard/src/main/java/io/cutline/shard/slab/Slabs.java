@@ -130,7 +130,8 @@ public final class Slabs implements AutoCloseable {
     }
 
     private long rowsOf(int number) {
-        return slabs.get(number) instanceof Slab slab
+        Slab slab = slabs.get(number);
+        return slab != null
                 ? (long) slab.run().table().size() + slab.view().tail.size()
                 : 0;
     }

@@ -192,7 +192,8 @@ final class TableWriter {
         var letters = new BitFields.Writer(allBytes, Packing.bitsFor(Math.max(0, alphabet.length - 1)), memory);
         for (long row = 0, used = 0, wordStart = 0; row < size; row++) {
             if (row % Long.SIZE == 0) {
-                starts.add(wordStart = used);
+                wordStart = used;
+                starts.add(used);
             }
             int length = readText(texts, (int) row);
             for (int i = 0; i < length; i++, used++) {

@@ -130,7 +130,7 @@ public final class TagTable {
             int home = (int) positions[i];
             int slab = homes.slabOf(Math.max(home, 0));
             int block = Math.min(firstBlocks[slab] + (homes.slotOf(home) >>> 6), firstBlocks[slab + 1] - 1);
-            positions[i] = Math.max(block, (home >> 31) & last) << 6 | (home & 63);
+            positions[i] = (long) Math.max(block, (home >> 31) & last) << 6 | (home & 63);
         }
         for (int i = 0; i < count; i++) {
             tags[i] = evenTags[(int) positions[i] >>> 6];

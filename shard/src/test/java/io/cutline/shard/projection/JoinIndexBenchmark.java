@@ -98,6 +98,7 @@ final class JoinIndexBenchmark {
         }
 
         @Override
+        @SuppressWarnings("ReferenceEquality")
         public Object invoke(Object proxy, Method method, Object[] arguments) {
             return switch (method.getName()) {
                 case "settings" -> settings;

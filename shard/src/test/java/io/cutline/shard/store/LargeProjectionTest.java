@@ -113,6 +113,7 @@ class LargeProjectionTest {
     /** The writes since its runs may take half a megabyte. The shard's own history of them is over long before the build is. */
     @ParameterizedTest
     @CsvSource({"10, true", "20000, false"})
+    @SuppressWarnings("ReferenceEquality")
     void theWritesDuringALongBuildAreFollowedUnlessTheyAreTooMany(int writes, boolean built) throws IOException {
         MemoryPool pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 21));
         ColumnCache cache = new ColumnCache(pool);
