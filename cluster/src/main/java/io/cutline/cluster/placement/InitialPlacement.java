@@ -84,7 +84,8 @@ public final class InitialPlacement {
         int count = sets >= MANY_SETS && cores < width
                 ? sets * Math.max(cores, Math.ceilDiv(fewest, sets))
                 : Math.max(takers.size(), fewest);
-        if (sets > 1 && settings.shards() <= sets * FEW_SHARDS_PER_SET) {
+        // A set with a node to spare is loaded evenly only by a group for each of its nodes.
+        if (sets > 1 && takers.size() % width == 0 && settings.shards() <= sets * FEW_SHARDS_PER_SET) {
             count = Math.min(count, sets * FEW_GROUPS_PER_SET);
         }
         return Math.min(count, settings.shards());

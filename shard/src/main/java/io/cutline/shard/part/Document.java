@@ -99,12 +99,12 @@ public final class Document {
             long content = cells.code(position);
             if (kind == Cells.TEXT) {
                 BytesRef text = cells.text(position);
-                long place = sourcePlace + text.offset;
+                int place = sourcePlace + text.offset;
                 if (cells.isApart(position)) {
                     place = rest.getPosition() - start;
                     rest.writeBytes(text.bytes, text.offset, text.length);
                 }
-                content = place << Integer.SIZE | text.length;
+                content = (long) place << Integer.SIZE | text.length;
             }
             page[start + HEADER_BYTES + position / Byte.SIZE] |= (byte) (1 << position % Byte.SIZE);
             page[at] = kind;

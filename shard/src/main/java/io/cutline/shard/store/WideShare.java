@@ -114,13 +114,14 @@ final class WideShare {
         lock.lock();
         try {
             waiters.add(waiter);
-            Optional<Shard.Room> room;
-            while ((room = tryTake(waiter)).isEmpty() && endNanos - System.nanoTime() > 0) {
+            Optional<Shard.Room> room = tryTake(waiter);
+            while (room.isEmpty() && endNanos - System.nanoTime() > 0) {
                 try {
                     var _ = changed.awaitNanos(endNanos - System.nanoTime());
                 } catch (InterruptedException _) {
                     interrupted = true;
                 }
+                room = tryTake(waiter);
             }
             return room;
         } finally {
