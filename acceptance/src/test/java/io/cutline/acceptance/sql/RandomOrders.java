@@ -10,11 +10,6 @@ import java.util.stream.Stream;
 
 /** Orders with line items, which have taxes, and amounts of money: as nested documents in a cluster, and as flat tables in PostgreSQL. */
 final class RandomOrders implements AutoCloseable {
-    private static final String MAPPING = """
-            {"settings": {"number_of_shards": %d, "max_terms_count": %d}, "mappings": {"properties": {
-              "vendor": {"type": "keyword"}, "n": {"type": "integer"}, "note": {"type": "text"},
-              "total": {"type": "scaled_float", "scaling_factor": 100}}}}""";
-
     private static final String NESTED = """
             "paid": {"type": "nested", "properties": {"amount": {"type": "scaled_float", "scaling_factor": 100}}},
             "lines": {"type": "nested", "properties": {
@@ -54,7 +49,10 @@ final class RandomOrders implements AutoCloseable {
         this.dice = dice;
         twins.postgres().execute("CREATE TABLE sources (_id text, doc jsonb)");
         twins.rest()
-                .put("/po", MAPPING.formatted(layout.shards(), layout.maxTerms()))
+                .put("/po", """
+            {"settings": {"number_of_shards": %d, "max_terms_count": %d}, "mappings": {"properties": {
+              "vendor": {"type": "keyword"}, "n": {"type": "integer"}, "note": {"type": "text"},
+              "total": {"type": "scaled_float", "scaling_factor": 100}}}}""".formatted(layout.shards(), layout.maxTerms()))
                 .require();
         write(IDS / 3);
         twins.rest().put("/po/_mapping", "{\"properties\": {" + NESTED + "}}").require();

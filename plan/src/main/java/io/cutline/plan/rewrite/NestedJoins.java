@@ -20,7 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * Joins a nested table to its own documents inside the scan, so that no row or key leaves its shard for it. An inner join becomes a
@@ -255,10 +254,9 @@ final class NestedJoins {
                 Lists.concat(ScanSite.refs(host.scan().types(), 0), more), value -> Exprs.remap(value, position));
         Expr filter = Exprs.remap(Exprs.and(Lists.concat(List.of(host.scan().filter()), conditions)), position);
         // A later join may be by the key of the guest, or test its elements.
-        IntStream.range(0, read.size())
-                .filter(column ->
-                        read.get(column).field().filter(Table::isPosition).isPresent())
-                .forEach(position::applyAsInt);
+        read.stream()
+                .filter(column -> column.field().filter(Table::isPosition).isPresent())
+                .forEach(column -> positions.putIfAbsent(column, positions.size()));
         return new Plan.Project(
                 new Plan.Scan(guest.index(), List.copyOf(positions.keySet()), filter, Trimmer.first(positions.size())),
                 values);
