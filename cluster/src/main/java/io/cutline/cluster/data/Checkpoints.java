@@ -29,6 +29,9 @@ final class Checkpoints implements AutoCloseable {
     /** A group replays on one thread, and this takes it some five seconds. */
     static final long MOST_BYTES_OF_GROUP = 128 << 20;
 
+    /** A log is old after a second for each of the node's shards, within these bounds. Commits then take about 1% of a core. */
+    static final Duration LEAST_OLD = Duration.ofSeconds(30);
+
     static final Duration OLDEST = Duration.ofMinutes(5);
     static final Duration QUIET = Duration.ofSeconds(25);
     static final Duration MOST_PUT_OFF = Duration.ofSeconds(60);
@@ -45,6 +48,7 @@ final class Checkpoints implements AutoCloseable {
 
     /** One group's replica. */
     interface Target {
+        int shardCount();
         /** What it would take to replay all that it has applied since it opened, as bytes of log. It must not wait for an entry. */
         long appliedBytes();
 
@@ -81,6 +85,8 @@ final class Checkpoints implements AutoCloseable {
         long roomBytes = Math.clamp(spareDiskBytes / 4, LEAST_BYTES, MOST_BYTES_PER_CORE * cpu.cores());
         long allBytes = backlogs.values().stream().mapToLong(Backlog::bytes).sum();
         long busy = backlogs.values().stream().filter(each -> each.bytes() > 0).count();
+        long shards = backlogs.keySet().stream().mapToLong(Target::shardCount).sum();
+        Duration old = Duration.ofSeconds(Math.clamp(shards, LEAST_OLD.toSeconds(), OLDEST.toSeconds()));
         for (Backlog backlog : backlogs.values()) {
             // The short logs would free little.
             boolean blamed = backlog.bytes() * busy >= allBytes;
@@ -88,7 +94,7 @@ final class Checkpoints implements AutoCloseable {
                     (double) backlog.bytes() / MOST_BYTES_OF_GROUP, blamed ? (double) allBytes / roomBytes : 0);
             if (!backlog.last.isDone()) {
                 backlog.pressed = fill > 0.5;
-            } else if (backlog.isDue(fill)) {
+            } else if (backlog.isDue(fill, old)) {
                 allBytes -= backlog.bytes();
                 backlog.start();
             }
@@ -162,11 +168,11 @@ final class Checkpoints implements AutoCloseable {
             }
         }
 
-        boolean isDue(double fill) {
+        boolean isDue(double fill, Duration old) {
             long now = nanoTime.getAsLong();
-            double old = (double) (now - oldestNanos) / OLDEST.toNanos();
+            double age = (double) (now - oldestNanos) / old.toNanos();
             double quiet = (double) (now - newestNanos) / QUIET.toNanos();
-            return bytes() > 0 && Math.max(fill, Math.max(old, quiet)) >= share;
+            return bytes() > 0 && Math.max(fill, Math.max(age, quiet)) >= share;
         }
 
         void start() {

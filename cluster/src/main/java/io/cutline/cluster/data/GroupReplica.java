@@ -141,6 +141,11 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         return machine.appliedBytes();
     }
 
+    @Override
+    public int shardCount() {
+        return machine.group().shardCount();
+    }
+
     void trimOutcomes() {
         machine.recent().trim();
     }

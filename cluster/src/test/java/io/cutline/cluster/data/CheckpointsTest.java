@@ -23,6 +23,12 @@ class CheckpointsTest {
         final AtomicInteger checkpoints = new AtomicInteger();
         volatile Runnable commit = () -> Deferrable.giveWay(() -> false);
         long bytes;
+        int shards = 500;
+
+        @Override
+        public int shardCount() {
+            return shards;
+        }
 
         @Override
         public long appliedBytes() {
@@ -90,6 +96,17 @@ class CheckpointsTest {
             }
         }
         assertThat(afterASecond()).containsExactly(1, 1);
+    }
+
+    @Test
+    void aNodeWithFewShardsCheckpointsATrickleSooner() {
+        first.shards = 1;
+        second.shards = 1;
+        for (int i = 0; i <= Checkpoints.LEAST_OLD.toSeconds(); i++) {
+            first.bytes++;
+            afterASecond();
+        }
+        assertThat(first.checkpoints).hasValue(1);
     }
 
     @Test
