@@ -23,6 +23,9 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Group commit](group-commit.md)
 - [Floods of writes](write-floods.md)
 - [Sustained writes](sustained-writes.md)
+- [When to checkpoint](checkpoints.md)
+- [Cheaper writes](cheaper-writes.md)
+- [One gate for writes](write-gate.md)
 - [Placing, moving and rebuilding copies](placement.md). *Partly reversed: the ring gave way to [replica-sets](replica-sets.md).*
 - [Sets of three nodes, and how many groups](replica-sets.md)
 - [More replicas, as learners](learners.md)
