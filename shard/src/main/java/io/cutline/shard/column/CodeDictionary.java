@@ -3,6 +3,7 @@ package io.cutline.shard.column;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * Distinct codes of a column that is not text, numbered in order of arrival. It only grows.
@@ -18,12 +19,17 @@ public final class CodeDictionary {
     /** Stands for it, without holding it. */
     public final Object identity = new Object();
 
+    private final LongPredicate hasRoomFor;
     private volatile long[] codes;
     private volatile int[] table;
     private volatile int size;
 
-    /** @param pieces its first codes, which are distinct */
-    public CodeDictionary(List<long[]> pieces) {
+    /**
+     * @param pieces its first codes, which are distinct
+     * @param hasRoomFor is asked before it takes so many more bytes
+     */
+    public CodeDictionary(List<long[]> pieces, LongPredicate hasRoomFor) {
+        this.hasRoomFor = hasRoomFor;
         codes = Longs.concat(pieces.toArray(long[][]::new));
         size = codes.length;
         grow();
@@ -101,6 +107,10 @@ public final class CodeDictionary {
             return present;
         }
         if (number == codes.length) {
+            // Its arrays double, and what its users keep for each code takes half as much again.
+            if (!hasRoomFor.test(3 * bytes())) {
+                return NONE;
+            }
             grow();
         }
         codes[number] = code;

@@ -174,6 +174,11 @@ public final class ColumnCache {
         trim();
     }
 
+    /** Whether it could keep so many more bytes that cannot be taken back, if its columns left the heap. */
+    public boolean hasRoomFor(long bytes) {
+        return projectionBytes.get() - lentBytes.get() + dictionaryBytes() + bytes <= budgetBytes - budgetBytes / 8;
+    }
+
     /** The most that it lends at once. */
     public long lendableBytes() {
         return Math.max(budgetBytes / LENT_SHARE, LEAST_LENT_BYTES);

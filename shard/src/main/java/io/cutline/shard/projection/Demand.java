@@ -55,8 +55,8 @@ final class Demand {
     private static final int SCANS_PER_DROP = 16;
     private static final int SCANS_PER_MERGE = 3;
 
-    /** Well under the age of a cut, so that a busy projection stays ahead of the cuts and no scan waits while it follows. */
-    private static final long FOLLOW_EVERY_NANOS = Duration.ofMillis(100).toNanos();
+    /** Under the age of a cut, so that a busy projection stays ahead of the cuts and no scan waits while it follows. */
+    private static final long FOLLOW_EVERY_NANOS = Duration.ofMillis(200).toNanos();
 
     private static final Duration LOOK_UP_EVERY = Duration.ofMillis(100);
 
@@ -82,6 +82,9 @@ final class Demand {
     private volatile boolean scheduled;
     private volatile boolean large;
     private volatile boolean forgotten;
+
+    /** Whether work that began on idle cores must keep one, since a node that lacks what follows it may have none to spare. */
+    private volatile boolean pressed;
 
     /** Counts how often the projection has been dropped, which gives up any work on it. */
     private final AtomicInteger drops = new AtomicInteger();
@@ -164,7 +167,7 @@ final class Demand {
                 work(builds, shard -> seqNos.computeIfAbsent(shard, Projection::laggingSeqNo), 1);
             }
             if (isOneIn(SCANS_PER_MERGE)) {
-                keeper.attempt(() -> keeper.mergeAtRandom(readers));
+                keeper.attempt(Keeper.Step.TIDY, () -> keeper.mergeAtRandom(readers));
             }
         })));
     }
@@ -172,7 +175,7 @@ final class Demand {
     /** Has it take what was saved, and build the rest at once. */
     void start(Crew crew, Runnable takeSaved) {
         alone(() -> {
-            keeper.attempt(takeSaved);
+            keeper.attempt(Keeper.Step.RESTORE, takeSaved);
             work(
                     keeper.lacksRows(workshop.shardsOf(index, key)),
                     Projection::laggingSeqNo,
@@ -207,21 +210,23 @@ final class Demand {
     private void work(boolean builds, ToLongFunction<LiveShard> start, int threads) {
         int dropsBefore = drops.get();
         Crew crew = new Crew(threads, () -> {
-            CpuScheduler.checkpoint();
+            if (!pressed) {
+                CpuScheduler.checkpoint();
+            }
             if (forgotten || drops.get() != dropsBefore) {
                 throw new CancellationException();
             }
         });
-        keeper.attempt(() -> wanted.links().forEach(Learner::renewLink));
+        keeper.attempt(Keeper.Step.AID, () -> wanted.links().forEach(Learner::renewLink));
         if (builds) {
-            keeper.attempt(() -> keeper.build(start, crew));
+            keeper.attempt(Keeper.Step.BUILD, () -> keeper.build(start, crew));
             // The scans that asked for a column which must be copied in another way need not ask again.
             if (keeper.isResting() || !keeper.lacksRows(workshop.shardsOf(index, key))) {
                 scansSinceBuild.set(0);
             }
         }
-        keeper.attempt(() -> keeper.tidy(crew.checkpoint()));
-        keeper.attempt(() -> keeper.aid(crew));
+        keeper.attempt(Keeper.Step.TIDY, () -> keeper.tidy(crew.checkpoint()));
+        keeper.attempt(Keeper.Step.AID, () -> keeper.aid(crew));
         charge();
     }
 
@@ -270,12 +275,16 @@ final class Demand {
 
     /** Starts any work that is due, unless some is under way. */
     synchronized void schedule() {
-        if (scheduled || forgotten || keeper.isResting() || working.isLocked()) {
+        pressed = large
+                && (!keeper.serves()
+                        || keeper.projection().filter(Projection::isCrowded).isPresent());
+        if (scheduled || forgotten || working.isLocked()) {
             return;
         }
         List<LiveShard> shards = workshop.shardsOf(index, key);
         long rows = Workshop.rowsOf(shards);
-        boolean builds = isWorthBuilding(rows) && keeper.lacksRows(shards) && builder.tryAcquire();
+        boolean builds =
+                !keeper.isResting() && isWorthBuilding(rows) && keeper.lacksRows(shards) && builder.tryAcquire();
         if (!builds && !keeper.isUntidy()) {
             return;
         }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -43,6 +44,13 @@ final class Keeper {
     private static final int TICKS_AFTER_OVERRUN = 4;
     private static final int QUIET_BUILD_TICKS = 5;
 
+    enum Step {
+        RESTORE,
+        BUILD,
+        TIDY,
+        AID
+    }
+
     private final Workshop workshop;
     private final UUID index;
     private final SharedField key;
@@ -55,7 +63,9 @@ final class Keeper {
     private final BooleanSupplier evict;
 
     private volatile Projection projection;
-    private volatile long nextTryTick;
+
+    /** By step. One that fails does not hold up the others. */
+    private final AtomicLongArray nextTryTicks = new AtomicLongArray(Step.values().length);
 
     Keeper(
             Workshop workshop,
@@ -85,13 +95,23 @@ final class Keeper {
         }
     }
 
-    /** Whether it is waiting after a failure. */
+    /** Whether builds are waiting after a failure. */
     boolean isResting() {
-        return workshop.tick() < nextTryTick;
+        return isResting(Step.BUILD);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private boolean isResting(Step step) {
+        return workshop.tick() < nextTryTicks.get(step.ordinal());
     }
 
     void rest(long ticks) {
-        nextTryTick = Math.max(nextTryTick, workshop.tick() + ticks);
+        rest(Step.BUILD, ticks);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private void rest(Step step, long ticks) {
+        nextTryTicks.accumulateAndGet(step.ordinal(), workshop.tick() + ticks, Math::max);
     }
 
     /** Empty unless it can be given what it lacks. */
@@ -132,11 +152,14 @@ final class Keeper {
     }
 
     /** Runs one of the steps below. The longer it takes to fail, the longer the next waits. */
-    void attempt(Runnable step) {
+    void attempt(Step step, Runnable work) {
+        if (isResting(step)) {
+            return;
+        }
         long startTick = workshop.tick();
         Projection before = projection;
         try {
-            step.run();
+            work.run();
             return;
         } catch (CancellationException _) {
             return;
@@ -151,7 +174,7 @@ final class Keeper {
             }
             LOG.warn("Could not build a projection by {}", key.column(), e);
         }
-        rest(TICKS_AFTER_FAILURE * (1 + (workshop.tick() - startTick) / 4));
+        rest(step, TICKS_AFTER_FAILURE * (1 + (workshop.tick() - startTick) / 4));
     }
 
     private boolean wasDropped(Projection before) {
@@ -195,7 +218,7 @@ final class Keeper {
 
     /** An empty one, for about so many rows. */
     Projection create(long rows) {
-        KeyIds ids = learner == null ? new KeyIds(key) : learner.ids();
+        KeyIds ids = learner == null ? new KeyIds(key, workshop.cache()) : learner.ids();
         int originShards = learner == null ? 0 : learner.origin().shards();
         Homes homes = new Homes(originShards, Projection.unnumberedSlabs(rows, originShards));
         epochs().forEach(homes::place);
@@ -262,11 +285,11 @@ final class Keeper {
         return learner == null ? List.of() : learner.current();
     }
 
-    /** Has members give up the fields that are not wanted, and settles what can be. */
+    /** Has members give up the fields that are not wanted, and plans how slabs would be written. */
     private Rewrite plan(Projection kept, Runnable checkpoint) {
         List<SharedField> fields = wanted.columns().stream().map(Stored::field).toList();
         kept.members().forEach(member -> member.keepColumns(column -> fields.contains(column.field())));
-        return kept.settle(List.of(), wanted.aids(), checkpoint);
+        return kept.plan(List.of(), wanted.aids(), checkpoint);
     }
 
     boolean isUntidy() {
@@ -274,11 +297,12 @@ final class Keeper {
                 .filter(kept -> {
                     Slabs slabs = kept.slabs();
                     Rewrite rewrite = plan(kept, () -> {});
-                    return !slabs.homes().notFollowed(epochs()).isEmpty()
-                            || wanted.links().stream().anyMatch(Learner::isLinkDue)
+                    boolean worn = !slabs.homes().notFollowed(epochs()).isEmpty()
                             || slabs.hasKeysToMove()
-                            || !slabs.have(rewrite.aids())
                             || IntStream.range(0, slabs.count()).anyMatch(slab -> slabs.isDue(slab, rewrite));
+                    boolean unaided =
+                            wanted.links().stream().anyMatch(Learner::isLinkDue) || !slabs.have(rewrite.aids());
+                    return (worn && !isResting(Step.TIDY)) || (unaided && !isResting(Step.AID));
                 })
                 .isPresent();
     }
@@ -289,11 +313,11 @@ final class Keeper {
             Slabs slabs = kept.slabs();
             Rewrite rewrite = plan(kept, checkpoint);
             epochs().forEach(slabs.homes()::place);
-            slabs.homes().notFollowed(epochs()).forEach(next -> slabs.renumber(next, rewrite));
+            slabs.homes().notFollowed(epochs()).forEach(next -> slabs.renumber(next, kept.settle(rewrite)));
             slabs.moveKeys(checkpoint);
             for (int slab = 0; slab < slabs.count(); slab++) {
                 if (slabs.isDue(slab, rewrite)) {
-                    slabs.merge(slab, rewrite);
+                    slabs.merge(slab, kept.settle(rewrite));
                 }
             }
         });
@@ -323,7 +347,10 @@ final class Keeper {
                     member.raiseFloor(reader.seqNo());
                 }
             }
-            kept.slabs().merge(ThreadLocalRandom.current().nextInt(kept.slabs().count()), plan(kept, () -> {}));
+            kept.slabs()
+                    .merge(
+                            ThreadLocalRandom.current().nextInt(kept.slabs().count()),
+                            kept.settle(plan(kept, () -> {})));
         });
     }
 

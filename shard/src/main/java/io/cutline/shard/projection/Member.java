@@ -37,6 +37,8 @@ final class Member {
 
     private volatile long followed;
     private volatile boolean gone;
+    private volatile long lowestRead;
+    private volatile long lowestReadBefore;
 
     Member(int number, LiveShard shard, List<Stored> columns, long seqNo) {
         this.number = number;
@@ -44,6 +46,8 @@ final class Member {
         this.columns = columns;
         floor = seqNo;
         followed = seqNo;
+        lowestRead = seqNo;
+        lowestReadBefore = seqNo;
         holdWrites();
     }
 
@@ -74,11 +78,31 @@ final class Member {
         }
     }
 
-    /** Turns away readers below this number, or as near to it as it has followed, and gives that. */
-    synchronized long raiseFloor(long seqNo) {
-        long raised = Math.clamp(seqNo, floor, followed);
-        floor = raised;
-        return raised;
+    /** The nearest number to this that it is exact at. */
+    long nearest(long seqNo) {
+        long lowest = floor;
+        return Math.clamp(seqNo, lowest, followed);
+    }
+
+    /** Turns away readers below this number, or as near to it as it has followed. */
+    synchronized void raiseFloor(long seqNo) {
+        floor = nearest(seqNo);
+    }
+
+    void noteRead(long seqNo) {
+        if (seqNo < lowestRead) {
+            lowestRead = seqNo;
+        }
+    }
+
+    void startPeriod() {
+        lowestReadBefore = lowestRead;
+        lowestRead = followed;
+    }
+
+    /** About the lowest number that it has had, or has been read at, in this period and the last. */
+    long lowestInUse() {
+        return Math.min(lowestRead, lowestReadBefore);
     }
 
     /** It adds and ends no rows after this. */

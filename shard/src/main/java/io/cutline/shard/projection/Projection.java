@@ -63,6 +63,9 @@ final class Projection implements AutoCloseable {
     /** The writes since its runs may take one part in this many of the budget for columns. Beyond half of that, old readers give way. */
     private static final int FOLLOWED_SHARE = 4;
 
+    /** A lease may hold a shard's history for many minutes, as after a node's death. Slabs keep only what is read, after one or two periods. */
+    private static final int ROUNDS_PER_PERIOD = 15;
+
     private static final int FEW_ROWS = 256;
 
     /** A shard joins at a number that lagging cuts have passed, unless that would leave more than one row in this many to follow. */
@@ -155,6 +158,7 @@ final class Projection implements AutoCloseable {
                 seqNos[member.number] = reader.seqNo();
                 settledRound = reader.seqNo() >= lately.of(member.number) ? settledRound : 0;
                 read.add(member);
+                member.noteRead(reader.seqNo());
             } else {
                 others.add(reader);
             }
@@ -254,21 +258,24 @@ final class Projection implements AutoCloseable {
         // A member that is in the middle of following has marked writes beyond its number, but not beyond its shard's.
         newest = sightOf(members(), member -> member.shard.maxSeqNo(), round);
         members().forEach(Member::holdWrites);
+        if (round % ROUNDS_PER_PERIOD == 0) {
+            members().forEach(Member::startPeriod);
+        }
     }
 
     /**
-     * Settles the writes that no reader is below any more.
+     * Plans to take in the writes that no reader is likely to be below any more.
      *
      * @param joining members whose rows the slabs are being given
      */
-    Rewrite settle(List<Member> joining, Aids aids, Runnable checkpoint) {
+    Rewrite plan(List<Member> joining, Aids aids, Runnable checkpoint) {
         boolean crowded = isCrowded();
         Sight lately = recent;
         List<Member> all = Stream.concat(joining.stream(), members().stream()).toList();
         Sight settled = sightOf(
                 all,
-                member ->
-                        member.raiseFloor(Math.max(member.shard.floorSeqNo(), crowded ? lately.of(member.number) : -1)),
+                member -> member.nearest(
+                        Math.max(member.shard.floorSeqNo(), crowded ? lately.of(member.number) : member.lowestInUse())),
                 0);
         List<Stored> columns = all.stream()
                 .map(Member::columns)
@@ -278,6 +285,12 @@ final class Projection implements AutoCloseable {
                 .sorted(Comparator.comparing(column -> column.field().column().name()))
                 .toList();
         return new Rewrite(columns, settled, crowded, aids, checkpoint);
+    }
+
+    /** Turns away the readers that slabs could not serve once they are written so. */
+    Rewrite settle(Rewrite planned) {
+        members().forEach(member -> member.raiseFloor(planned.settled().of(member.number)));
+        return planned;
     }
 
     /** The number at which a shard should join, if no reader says. */
@@ -307,7 +320,7 @@ final class Projection implements AutoCloseable {
             Runnable checkpoint = holdingWrites(joining, crew.checkpoint());
             Queue<Member> unread = new ConcurrentLinkedQueue<>(joining);
             crew.forEach(crew.threads(), _ -> gather(unread, columns, loader, checkpoint));
-            Rewrite rewrite = settle(joining, aids, checkpoint);
+            Rewrite rewrite = settle(plan(joining, aids, checkpoint));
             crew.atMost(slabs.loadsAtOnce(loader)).forEach(slabs.count(), slab -> slabs.load(slab, rewrite, loader));
             welcome(joining);
             joined = true;

@@ -208,7 +208,8 @@ public final class Projections implements AutoCloseable {
             return Optional.empty();
         }
         List<Learner> all = IntStream.range(0, joins.size())
-                .mapToObj(i -> learner(keys.get(i), joins.get(i).origin(), () -> new KeyIds(keys.get(i))))
+                .mapToObj(i ->
+                        learner(keys.get(i), joins.get(i).origin(), () -> new KeyIds(keys.get(i), workshop.cache())))
                 .toList();
         Demand demand = joinIndex(indexOf(readers), all.getFirst());
         demand.ask(need, all.subList(1, all.size()), 1);

@@ -12,6 +12,7 @@ import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.slab.Blobs;
 import io.cutline.shard.slab.KeyIds;
 import io.cutline.shard.slab.LearntNumbers;
+import io.cutline.shard.slab.NoRoomException;
 import io.cutline.shard.slab.SlabImage;
 import io.cutline.shard.slab.Slabs;
 import io.cutline.shard.slab.Stored;
@@ -40,6 +41,9 @@ final class Restore implements AutoCloseable {
     private static final int ROWS_PER_WRITE = 4;
 
     private static final int FEW_WRITES = 4096;
+
+    /** What a key that is not text takes of the heap while it is read. The heap may be smaller than when it was saved. */
+    private static final int BYTES_PER_CODE = 48;
 
     private final Workshop workshop;
     private final UUID index;
@@ -121,8 +125,12 @@ final class Restore implements AutoCloseable {
         if (type == Type.TEXT) {
             ids.add(new KeyIds(type, dictionaries.get(field(learnt.column())), null));
         } else {
-            var codes = new CodeDictionary(crew.map(
-                    learnt.codes().size(), piece -> blobs.read(learnt.codes().get(piece), blobs::getLongs)));
+            if (!workshop.cache().hasRoomFor(BYTES_PER_CODE * (learnt.codes().size() - 1L) * Save.PIECE_VALUES)) {
+                throw new NoRoomException();
+            }
+            List<long[]> pieces = crew.map(
+                    learnt.codes().size(), piece -> blobs.read(learnt.codes().get(piece), blobs::getLongs));
+            var codes = new CodeDictionary(pieces, workshop.cache()::hasRoomFor);
             notePieces(codes.identity, codes.size(), learnt.codes());
             ids.add(new KeyIds(type, null, codes));
         }

@@ -97,7 +97,7 @@ final class BestRuns extends IntroSelector {
                 }
             }
 
-            /** False while there is nothing to test. */
+            // False while there is nothing to test.
             private boolean isCurrent() {
                 if (possible && bound > tested) {
                     tested = bound;

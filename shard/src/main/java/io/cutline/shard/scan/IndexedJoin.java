@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -102,44 +103,54 @@ final class IndexedJoin implements JoinScanner {
     public Optional<Morsels> open(List<ShardReader> documents, int fromPlace, int toPlace, MemoryAccount memory) {
         List<ShardReader> readers =
                 ElementScanner.readersOf(keys.getFirst().column().nesting(), documents);
+        Reservation reservation = new Reservation(memory);
+        Optional<Morsels> opened = Optional.empty();
         try {
-            return projections
+            opened = projections
                     .prepare(readers, need, joins, keys)
-                    .flatMap(learnt -> open(readers, learnt, fromPlace, toPlace, memory));
+                    .flatMap(learnt -> open(readers, learnt, fromPlace, toPlace, memory, reservation));
+            return opened;
         } catch (NoRoomException _) {
-            return Optional.empty();
+            return opened;
+        } finally {
+            if (opened.isEmpty()) {
+                reservation.close();
+            }
         }
     }
 
     private Optional<Morsels> open(
-            List<ShardReader> readers, List<Projections.Learnt> learnt, int from, int to, MemoryAccount memory) {
+            List<ShardReader> readers,
+            List<Projections.Learnt> learnt,
+            int from,
+            int to,
+            MemoryAccount memory,
+            Reservation reservation) {
+        AtomicLong bytes = new AtomicLong();
+        LongConsumer charge = more -> reservation.cover(bytes.addAndGet(more));
         IndexJoin driving = joins.getFirst();
         List<LearntNumbers> numbers = learnt.getFirst().numbers();
-        ProjectedRows.Search search = (homes, _) -> driving.match() == IndexJoin.Match.ROW_ONCE
-                ? Sought.of(homes, driving, numbers, 0, to).firstsFrom(from)
-                : Sought.of(homes, driving, numbers, from, to);
+        ProjectedRows.Search search = (homes, _) -> {
+            boolean once = driving.match() == IndexJoin.Match.ROW_ONCE;
+            charge.accept(Sought.bytesOf(homes, driving, numbers, once ? 0 : from, to) - bytes.get());
+            return once
+                    ? Sought.of(homes, driving, numbers, 0, to).firstsFrom(from)
+                    : Sought.of(homes, driving, numbers, from, to);
+        };
         ProjectedRows projected = projections
                 .read(learnt.getFirst().learner(), readers, need, search)
                 .orElse(null);
         if (projected == null) {
             return Optional.empty();
         }
-        Reservation reservation = new Reservation(memory);
         Optional<Morsels> opened = Optional.empty();
         try {
-            long bytes = projected.slabs().sought().bytes();
-            reservation.cover(bytes);
             List<Condition> untestable = new ArrayList<>(byParts);
             untestable.addAll(query.untestable(projected));
-            List<SlabOutput.Further> further = projected.others().isEmpty() ? further(projected, learnt) : null;
+            List<SlabOutput.Further> further = projected.others().isEmpty() ? further(projected, learnt, charge) : null;
             CodeSet names = further == null || untestable.isEmpty()
                     ? null
-                    : passing(
-                            untestable,
-                            readers,
-                            projected,
-                            memory,
-                            rows -> reservation.cover(bytes + BYTES_PER_LISTED * rows));
+                    : passing(untestable, readers, projected, memory, charge);
             if (further != null && (untestable.isEmpty() || names != null)) {
                 BiFunction<Optional<SortKey>, Scanner.Rows, SlabScan> scans = (sort, sink) -> {
                     sort.ifPresent(key -> projections.noteSort(
@@ -152,13 +163,13 @@ final class IndexedJoin implements JoinScanner {
         } finally {
             if (opened.isEmpty()) {
                 projected.close();
-                reservation.close();
             }
         }
     }
 
     /** Null if the projection does not hold some join's key by the ids that were learnt. */
-    private List<SlabOutput.Further> further(ProjectedRows projected, List<Projections.Learnt> learnt) {
+    private List<SlabOutput.Further> further(
+            ProjectedRows projected, List<Projections.Learnt> learnt, LongConsumer charge) {
         List<SlabOutput.Further> further = new ArrayList<>();
         for (int i = 1; i < joins.size(); i++) {
             IndexJoin join = joins.get(i);
@@ -169,6 +180,7 @@ final class IndexedJoin implements JoinScanner {
             TagTable table = tables.get(i);
             // A table by an earlier link is still right.
             if (table == null || !table.link().column().equals(link.column())) {
+                charge.accept(Sought.bytesOf(link.homes(), join, learnt.get(i).numbers(), 0, join.size()));
                 Sought members =
                         Sought.withHomes(link.homes(), join, learnt.get(i).numbers());
                 boolean once = join.match() == IndexJoin.Match.ROW_ONCE;
@@ -203,7 +215,7 @@ final class IndexedJoin implements JoinScanner {
             for (Slice slice : Slice.of(List.of(readers.get(i)))) {
                 boolean few = scan.all(slice, (_, rows, count) -> {
                     listed[0] += count;
-                    charge.accept(listed[0]);
+                    charge.accept((long) BYTES_PER_LISTED * count);
                     Arrays.stream(rows, 0, count)
                             .forEach(row ->
                                     names.add(RowName.of(member, slice.part().seqNo(row))));

@@ -8,6 +8,7 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.shard.column.CodeDictionary;
 import io.cutline.shard.column.Coding;
+import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.numbering.Spelling;
@@ -37,11 +38,11 @@ public final class KeyIds {
     private final Dictionary dictionary;
     private final CodeDictionary numbers;
 
-    public KeyIds(SharedField field) {
+    public KeyIds(SharedField field, ColumnCache cache) {
         this(
                 field.column().type(),
                 field.dictionary(),
-                field.dictionary() == null ? new CodeDictionary(List.of()) : null);
+                field.dictionary() == null ? new CodeDictionary(List.of(), cache::hasRoomFor) : null);
     }
 
     public KeyIds(Type type, Dictionary dictionary, CodeDictionary numbers) {

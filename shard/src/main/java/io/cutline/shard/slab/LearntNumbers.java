@@ -81,7 +81,7 @@ public final class LearntNumbers {
         int end = from + more.length;
         int[] all = ids;
         if (end > all.length) {
-            int room = Math.max(end, name().sorted());
+            int room = Math.max(end, (int) Math.min(4L * end, name().sorted()));
             all = Arrays.copyOf(all, room + room / 32);
         }
         System.arraycopy(more, 0, all, from, more.length);

@@ -36,6 +36,7 @@ final class NativeMemory implements AutoCloseable {
     }
 
     /** Filled with zeros, and aligned to a line of the CPU's cache. */
+    @SuppressWarnings("MustBeClosedChecker")
     synchronized MemorySegment allocate(long size) {
         arena = arena == null ? Arena.ofShared() : arena;
         long padded = Math.ceilDiv(size, LINE_BYTES) * LINE_BYTES;

@@ -115,6 +115,11 @@ final class Slots {
         return true;
     }
 
+    /** About what share of the numbers are aliases. It needs no lock. */
+    double aliasShare() {
+        return aliasCount / (placed + 1.0);
+    }
+
     /** An alias has become its key's home. */
     void promote(int number) {
         aliasBits[number >>> 6] &= ~(1L << number);

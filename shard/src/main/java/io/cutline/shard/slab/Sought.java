@@ -82,6 +82,26 @@ public final class Sought {
         return open(homes, join, learnt, from, to).addDetours();
     }
 
+    /** About what {@link #of} would take of the heap. */
+    public static long bytesOf(Homes homes, IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
+        long bytes = 0;
+        for (int i = 0, place = 0;
+                i < learnt.size();
+                place += join.sets().get(i++).size()) {
+            NumberSet set = join.sets().get(i);
+            long members = Math.max(0, Math.min(place + set.size(), to) - Math.max(place, from));
+            Slots slots = homes.slots(set.extent().name().shard());
+            boolean direct = slots.numbers == null || learnt.get(i).equals(slots.numbers);
+            bytes += direct ? (long) Wanted.BYTES_PER_ENTRY * entriesOf(set, members) : 0;
+            bytes += (long) ((BYTES_PER_DETOUR + Wanted.BYTES_PER_ENTRY) * members * (direct ? slots.aliasShare() : 1));
+        }
+        return bytes;
+    }
+
+    private static int entriesOf(NumberSet set, long mostMembers) {
+        return (int) Math.min(Math.min(set.size(), mostMembers), set.sizeInBytes() + set.size() / 32);
+    }
+
     /** For all the places of a join, whose keys are given homes if they have none. */
     public static Sought withHomes(Homes homes, IndexJoin join, List<LearntNumbers> learnt) {
         Sought sought = open(homes, join, learnt, 0, join.size());
@@ -145,8 +165,7 @@ public final class Sought {
             homes.place(numbers);
             Slots slots = homes.slots(shard);
             if (numbers.equals(slots.numbers) && slots.placed() >= set.extent().count()) {
-                direct = new Wanted(
-                        slots, (int) Math.min(Math.min(set.size(), to - from), set.sizeInBytes() + set.size() / 32));
+                direct = new Wanted(slots, entriesOf(set, (long) to - from));
                 aliases = slots.aliasBits();
                 firstBlock = slots.base() / Long.SIZE;
             }
@@ -297,17 +316,5 @@ public final class Sought {
             visitor.visit(home, handle, atHome, place);
         }
         return atHome < fromPlace ? place : Math.min(atHome, place);
-    }
-
-    /** What it takes of the heap. */
-    public long bytes() {
-        long bytes = 0;
-        for (Wanted wanted : bySlab) {
-            bytes += wanted == null ? 0 : (long) Wanted.BYTES_PER_ENTRY * wanted.blocks.length;
-        }
-        for (Detours some : detours) {
-            bytes += (long) BYTES_PER_DETOUR * some.count;
-        }
-        return bytes;
     }
 }

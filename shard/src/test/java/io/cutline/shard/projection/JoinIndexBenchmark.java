@@ -296,7 +296,7 @@ final class JoinIndexBenchmark {
                 }
             });
             print("gathered: %,d MB", workshop.pool().usedBytes() >> 20);
-            Rewrite rewrite = projection.settle(members, Aids.NONE, crew.checkpoint());
+            Rewrite rewrite = projection.plan(members, Aids.NONE, crew.checkpoint());
             timed(
                     "of which sorting",
                     () -> crew.atMost(slabs.loadsAtOnce(loader)).map(slabs.count(), slab -> {

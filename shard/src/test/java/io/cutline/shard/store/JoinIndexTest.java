@@ -16,6 +16,7 @@ import io.cutline.shard.Write;
 import io.cutline.shard.join.IndexJoin;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -118,6 +119,25 @@ class JoinIndexTest {
 
             assertThat(node.answers(node.everything(), List.of(old))).isFalse();
             assertThat(node.answers(node.everything())).isTrue();
+        }
+    }
+
+    @Test
+    void aLeasedNumberHoldsMergesBackOnlyWhileItIsRead() throws IOException {
+        try (JoinedShards node = built()) {
+            Shard shard = node.shards.getFirst();
+            node.shards.forEach(each -> each.lease("an export", ROWS - 1, Duration.ofHours(1)));
+            node.put(0, ROWS, _ -> "k2");
+            for (int page = 0; page < 10; page++) {
+                node.pass(10);
+                assertThat(node.answers(node.everything(), List.of(Scans.open(shard, ROWS - 1))))
+                        .isTrue();
+            }
+
+            node.pass(40);
+
+            assertThat(node.answers(node.everything(), List.of(Scans.open(shard, ROWS - 1))))
+                    .isFalse();
         }
     }
 

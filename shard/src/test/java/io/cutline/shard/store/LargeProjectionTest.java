@@ -73,6 +73,17 @@ class LargeProjectionTest {
     }
 
     @Test
+    void keysThatWouldNotFitOnTheHeapGetNone() throws IOException {
+        long budget = 25L * ROWS;
+        try (OneShard one = loaded(ROWS, budget, 1 << 26)) {
+            scanFor(one, MANY_KEYS, 10);
+
+            assertThat(one.store.projectedScans()).isZero();
+            assertThat(one.store.cachedBytes()).isLessThan(budget);
+        }
+    }
+
+    @Test
     void theArraysThatItReplacesGoThoughMemoryIsNotShort() throws IOException {
         try (OneShard one = loaded(ROWS, 1 << 26, 1 << 26)) {
             scanFor(one, MANY_KEYS, 10);
