@@ -78,9 +78,18 @@ public sealed interface Write {
      * Begins an epoch of numbers for a key, in which the rows are sorted by some columns. It takes no sequence number.
      *
      * @param replaces the key's newest epoch, or 0 if it has none. Any other is a conflict
+     * @param asOf a recent sequence number at which it begins, so that a cut which was taken before can use it
      */
     @Tag(4)
-    record Renumber(Column key, List<Column> order, long replaces) implements Write {
+    record Renumber(
+            Column key,
+            List<Column> order,
+            long replaces,
+            @Added(tag = 1) Optional<Long> asOf) implements Write {
+        public Renumber(Column key, List<Column> order, long replaces) {
+            this(key, order, replaces, Optional.empty());
+        }
+
         /** It is about no document, so this only names it in messages. */
         @Override
         public String id() {

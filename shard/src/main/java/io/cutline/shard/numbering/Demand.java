@@ -70,12 +70,7 @@ final class Demand {
         return scans.keySet().stream().flatMap(shape -> shape.uses().keySet().stream());
     }
 
-    /** The order for a shard's first epoch. */
-    List<Column> firstOrder(PartsReader shard) throws IOException {
-        return choice(List.of(), shard).best();
-    }
-
-    /** The order for a later one. */
+    /** The order for a shard's next epoch. */
     List<Column> orderAfter(List<Column> current, boolean sortsAnyway, PartsReader shard) throws IOException {
         Question question = new Question(current, sortsAnyway);
         List<Column> chosen = choices.get(question);

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -29,6 +31,7 @@ public final class EpochFiles {
     private final Directory disk;
     private final Directory checking;
     private final LongSupplier freeBytes;
+    private final Set<String> unsynced = ConcurrentHashMap.newKeySet();
     private int pins;
 
     /** @param checking the same folder, whose inputs give out no byte that differs from what was written */
@@ -56,14 +59,23 @@ public final class EpochFiles {
         return names().contains(nameOf(epoch));
     }
 
-    /** The file gets its name only once it is whole and on disk. */
+    /** The file gets its name only once it is whole. If the power fails before the next commit, its checksum shows that. */
     void write(Epoch epoch, IOConsumer<IndexOutput> content) throws IOException {
         try (Scratch file = new Scratch(nameOf(epoch) + UNFINISHED)) {
             try (IndexOutput out = file.create()) {
                 content.accept(out);
             }
-            disk.sync(List.of(file.name));
             disk.rename(file.name, nameOf(epoch));
+            unsynced.add(nameOf(epoch));
+        }
+    }
+
+    /** For a commit, so that no scan waits for the disk. */
+    synchronized void sync() throws IOException {
+        List<String> names = List.copyOf(unsynced);
+        if (!names.isEmpty()) {
+            disk.sync(finished().stream().filter(names::contains).toList());
+            unsynced.removeAll(names);
         }
     }
 
@@ -93,8 +105,9 @@ public final class EpochFiles {
             return disk.createOutput(name, IOContext.DEFAULT);
         }
 
+        /** For this thread only, since closing a mapping that threads may share stops them all for a moment. */
         IndexInput open() throws IOException {
-            return disk.openInput(name, IOContext.DEFAULT);
+            return disk.openInput(name, IOContext.READONCE);
         }
 
         @Override

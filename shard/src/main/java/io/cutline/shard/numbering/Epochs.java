@@ -18,13 +18,16 @@ public record Epochs(List<Epoch> all) {
 
     static final int MOST_ORDER_COLUMNS = 4;
 
+    /** An epoch begins at most so far back. A replica that has let go of those rows does without it. */
+    public static final int MOST_WRITES_AGO = 1024;
+
     private static final int MOST_KEYS = 8;
 
     /** @param seqNo the rows that a reader at this number sees are the sorted ones */
     public record Epoch(long number, Column key, List<Column> order, long seqNo) {}
 
     /** Throws if the entry is refused, as the second of two that replace the same epoch is. */
-    public Epochs after(Write.Renumber entry, long seqNo) {
+    public Epochs after(Write.Renumber entry, long maxSeqNo) {
         if (!Numberings.canNumber(entry.key())
                 || entry.order().size() > MOST_ORDER_COLUMNS
                 || !entry.order().stream().allMatch(Numberings::canNumber)) {
@@ -39,6 +42,7 @@ public record Epochs(List<Epoch> all) {
             throw ErrorCode.VERSION_CONFLICT.error(
                     "[", entry.key().name(), "] is in epoch ", newest, ", and not in ", entry.replaces());
         }
+        long seqNo = Math.clamp(entry.asOf().orElse(maxSeqNo), Math.max(-1, maxSeqNo - MOST_WRITES_AGO), maxSeqNo);
         List<Epoch> next = new ArrayList<>(all);
         next.removeIf(epoch -> epoch.key().equals(entry.key()) && epoch.number() != newest);
         next.add(new Epoch(all.isEmpty() ? 1 : all.getLast().number() + 1, entry.key(), entry.order(), seqNo));

@@ -1,28 +1,21 @@
 package io.cutline.shard.numbering;
 
-import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
-import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
+import io.cutline.shard.part.PartsReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** For the modes that test: numbers a shard for the first scan that asks, and may renumber it or drop its numbers for any. Thread-safe. */
 final class Forcing {
     private static final int SCANS_PER_UPSET = 4;
 
-    /** A shard without a leader declines instead. */
-    private static final int MOST_WAIT_MILLIS = 500;
-
     private final boolean atRandom;
-    private final Set<ShardNumberings> underWay = ConcurrentHashMap.newKeySet();
 
     Forcing(boolean atRandom) {
         this.atRandom = atRandom;
@@ -33,7 +26,7 @@ final class Forcing {
         return atRandom && ThreadLocalRandom.current().nextBoolean();
     }
 
-    void before(List<ShardNumberings> shards, Column key, Demand demand, Numberings.Proposer proposer) {
+    void before(Map<ShardNumberings, PartsReader> shards, Column key, Demand demand, Proposals proposals) {
         RandomGenerator random = ThreadLocalRandom.current();
         List<Column> order = new ArrayList<>(demand.columns());
         if (atRandom) {
@@ -41,28 +34,18 @@ final class Forcing {
         }
         order.subList(Math.min(order.size(), Epochs.MOST_ORDER_COLUMNS), order.size())
                 .clear();
-        List<CompletableFuture<?>> applied = new ArrayList<>();
-        for (ShardNumberings shard : shards) {
-            CompletableFuture<Void> next = shard.nextEpoch();
+        shards.forEach((shard, reader) -> {
             List<LocalEpoch> epochs = shard.of(key);
             boolean lacks = epochs.isEmpty() || epochs.getLast().isDropped();
             boolean upsets = !lacks && atRandom && random.nextInt(SCANS_PER_UPSET * shards.size()) == 0;
             if (upsets && random.nextBoolean()) {
                 dropSomething(epochs.get(random.nextInt(epochs.size())), random);
-            } else if ((lacks || upsets) && underWay.add(shard)) {
-                ShardStore.Settings settings = shard.shard().settings();
-                long newest = epochs.isEmpty() ? 0 : epochs.getLast().epoch().number();
-                applied.add(proposer.propose(settings.index(), settings.shard(), new Write.Renumber(key, order, newest))
-                        .whenComplete((_, _) -> underWay.remove(shard))
-                        .thenCompose(_ -> next));
+            } else if ((lacks || upsets) && !proposals.isUnderWay(shard)) {
+                Optional<Long> asOf = Optional.of(reader.seqNo()).filter(_ -> lacks);
+                proposals.send(shard, new Write.Renumber(key, order, shard.newestEpoch(key), asOf));
             }
-        }
-        if (!applied.isEmpty()) {
-            CpuScheduler.await(CompletableFuture.allOf(applied.toArray(CompletableFuture[]::new))
-                    .exceptionally(_ -> null)
-                    .completeOnTimeout(null, MOST_WAIT_MILLIS, TimeUnit.MILLISECONDS));
-        }
-        shards.forEach(shard -> shard.prepare(_ -> true));
+        });
+        proposals.await(List.copyOf(shards.keySet()));
     }
 
     private static void dropSomething(LocalEpoch epoch, RandomGenerator random) {

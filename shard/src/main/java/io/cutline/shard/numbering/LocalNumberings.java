@@ -1,5 +1,6 @@
 package io.cutline.shard.numbering;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
 import io.cutline.shard.ProjectionMode;
@@ -12,12 +13,12 @@ import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.scan.PartScan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -42,8 +43,7 @@ public final class LocalNumberings implements Numberings {
     private final Map<LiveShard, ShardNumberings> shards = new ConcurrentHashMap<>();
     private final Map<Keyed<UUID>, Demand> demands = new ConcurrentHashMap<>();
     private final Map<Keyed<ShardNumberings>, Renewal> renewals = new ConcurrentHashMap<>();
-    private volatile Proposer proposer =
-            (_, _, _) -> CompletableFuture.failedFuture(new IllegalStateException("this store has no log"));
+    private final Proposals proposals = new Proposals();
 
     /** For the thread that maintains. */
     private double nextRenewalTick;
@@ -94,7 +94,7 @@ public final class LocalNumberings implements Numberings {
 
     @Override
     public void proposeThrough(Proposer through) {
-        proposer = through;
+        proposals.sendThrough(through);
     }
 
     @Override
@@ -106,22 +106,35 @@ public final class LocalNumberings implements Numberings {
 
     /** Notes a scan of some shards of one index. */
     void ask(List<ShardReader> readers, Column key, Optional<Shape> shape) {
-        List<ShardNumberings> asked = readers.stream()
-                .map(reader -> shards.get(((PartsReader) reader).source()))
-                .filter(Objects::nonNull)
-                .toList();
+        Map<ShardNumberings, PartsReader> asked = LinkedHashMap.newLinkedHashMap(readers.size());
+        readers.forEach(reader -> asked.put(shards.get(((PartsReader) reader).source()), (PartsReader) reader));
+        asked.remove(null);
         if (mode == ProjectionMode.OFF || asked.isEmpty() || !Numberings.canNumber(key)) {
             return;
         }
-        Demand demand = demandOf(asked.getFirst(), key);
+        Demand demand = demandOf(asked.keySet().iterator().next(), key);
         shape.ifPresent(demand::add);
-        asked.forEach(shard -> ask(shard, key));
-        forcing.ifPresent(forced -> forced.before(asked, key, demand, proposer));
+        if (forcing.isPresent()) {
+            asked.keySet().forEach(shard -> ask(shard, key));
+            forcing.get().before(asked, key, demand, proposals);
+            return;
+        }
+        List<ShardNumberings> awaited = new ArrayList<>();
+        asked.forEach((shard, reader) -> {
+            Renewal renewal = ask(shard, key);
+            if (renewal.isWorthAwaiting()) {
+                awaited.add(shard);
+                CpuScheduler.keepingCore(() -> Effort.unstoppable(
+                        () -> attempt(shard, () -> renewal.proposeFirst(demand, reader, proposals))));
+            }
+        });
+        proposals.await(awaited);
     }
 
-    private void ask(ShardNumberings shard, Column key) {
-        renewals.computeIfAbsent(new Keyed<>(shard, key), _ -> new Renewal(shard, key, room))
-                .ask();
+    private Renewal ask(ShardNumberings shard, Column key) {
+        Renewal renewal = renewals.computeIfAbsent(new Keyed<>(shard, key), _ -> new Renewal(shard, key, room));
+        renewal.ask();
+        return renewal;
     }
 
     private Demand demandOf(ShardNumberings shard, Column key) {
@@ -221,9 +234,7 @@ public final class LocalNumberings implements Numberings {
             nextRenewalTick = Math.max(nextRenewalTick, (double) room.tick()) + shard.count() / RENEWED_ROWS_PER_TICK;
         }
         renewal.tried();
-        // If it fails, or another replica's came first, a later tick sees what is left to do.
-        var _ = proposer.propose(
-                shard.settings().index(), shard.settings().shard(), wish.get().entry());
+        proposals.send(renewal.shard(), wish.get().entry());
     }
 
     private static void attempt(ShardNumberings shard, IORunnable work) {

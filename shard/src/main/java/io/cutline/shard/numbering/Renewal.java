@@ -35,6 +35,8 @@ final class Renewal {
     private final AtomicLong scans = new AtomicLong();
     private volatile long askedAtTick;
     private volatile long nextTryTick;
+    private volatile boolean hasTried;
+    private volatile boolean awaitsFirst = true;
 
     /** How long to wait after the next epoch that this replica fails to keep. Each costs every other node too. */
     private long ticksAfterLoss = LEAST_TICKS;
@@ -71,13 +73,34 @@ final class Renewal {
         return room.tick() >= nextTryTick && scans.get() > 0;
     }
 
+    /** Whether its first numbers cost less than the scans that would otherwise go without them. */
+    boolean isWorthAwaiting() {
+        if (!awaitsFirst || shard.shard().count() >= ROWS_PER_SCAN) {
+            return false;
+        }
+        awaitsFirst = shard.of(key).stream().allMatch(LocalEpoch::isAwaited);
+        return awaitsFirst;
+    }
+
+    /** Sends the first wish as soon as there is one, for the cut of the scan that asks. Any later try is left to the background. */
+    synchronized void proposeFirst(Demand demand, PartsReader reader, Proposals proposals) throws IOException {
+        if (!hasTried && scans.get() >= LEAST_SCANS && shard.of(key).isEmpty() && shard.couldSort()) {
+            tried();
+            proposals.send(
+                    shard,
+                    new Write.Renumber(
+                            key, demand.orderAfter(List.of(), true, reader), 0, Optional.of(reader.seqNo())));
+        }
+    }
+
     /** For one thread. */
     Optional<Wish> wish(Demand demand, PartsReader reader) throws IOException {
         List<LocalEpoch> epochs = shard.of(key);
         if (epochs.isEmpty()) {
             return scans.get() < scansToRepay()
                     ? Optional.empty()
-                    : Optional.of(new Wish(new Write.Renumber(key, demand.firstOrder(reader), 0), true));
+                    : Optional.of(
+                            new Wish(new Write.Renumber(key, demand.orderAfter(List.of(), true, reader), 0), true));
         }
         LocalEpoch newest = epochs.getLast();
         Epoch epoch = newest.epoch();
@@ -113,6 +136,11 @@ final class Renewal {
 
     /** Says that its wish has been sent. */
     void tried() {
+        // Scans wait only for the first try, since a shard may be without a leader for long.
+        if (hasTried) {
+            awaitsFirst = false;
+        }
+        hasTried = true;
         scans.set(0);
         nextTryTick = Math.max(nextTryTick, room.tick() + TICKS_BETWEEN_TRIES);
     }

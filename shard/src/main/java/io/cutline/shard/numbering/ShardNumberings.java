@@ -123,6 +123,12 @@ public final class ShardNumberings implements AutoCloseable {
         return all().stream().filter(copy -> copy.epoch().key().equals(key)).toList();
     }
 
+    /** 0 if there is none. */
+    long newestEpoch(Column key) {
+        List<LocalEpoch> ofKey = of(key);
+        return ofKey.isEmpty() ? 0 : ofKey.getLast().epoch().number();
+    }
+
     /** Completes when this replica has applied another. */
     CompletableFuture<Void> nextEpoch() {
         return nextEpoch;
@@ -199,7 +205,7 @@ public final class ShardNumberings implements AutoCloseable {
                 .findAny();
     }
 
-    /** The shard's floor must not rise above this. Read it after the newest sequence number, which the next epoch cannot be below. */
+    /** The shard's floor must not rise above this. */
     public long neededSeqNo() {
         return all().stream().mapToLong(LocalEpoch::neededSeqNo).min().orElse(Long.MAX_VALUE);
     }
@@ -263,6 +269,7 @@ public final class ShardNumberings implements AutoCloseable {
         synchronized (this) {
             committing = saved;
         }
+        files.sync();
         return tails.isEmpty()
                 ? ""
                 : Base64.getEncoder().encodeToString(Codec.of(Commit.class).encode(new Commit(tails)));

@@ -220,17 +220,18 @@ public final class Projections implements AutoCloseable {
                 .mapToObj(i -> new Learnt(all.get(i), all.get(i).notice(extents.get(i))))
                 .toList();
         if (!mode().isForced()
-                && demand.keeper
-                        .projection()
-                        .flatMap(kept -> kept.columnsFor(readers, need.fields()))
-                        .isEmpty()) {
+                && !demand.has(readers, need)
+                && !(demand.isWorthAwaiting() && areKnown(learnt, extents) && demand.await(readers, need))) {
             workshop.helper().execute(demand::schedule);
             return Optional.empty();
         }
-        return IntStream.range(0, joins.size())
-                        .allMatch(i -> all.get(i).await(learnt.get(i).numbers(), extents.get(i), mode().isForced()))
-                ? Optional.of(learnt)
-                : Optional.empty();
+        return areKnown(learnt, extents) ? Optional.of(learnt) : Optional.empty();
+    }
+
+    private boolean areKnown(List<Learnt> learnt, List<List<Extent>> extents) {
+        return IntStream.range(0, learnt.size())
+                .allMatch(
+                        i -> learnt.get(i).learner().await(learnt.get(i).numbers(), extents.get(i), mode().isForced()));
     }
 
     Learner learner(SharedField field, Origin origin, Supplier<KeyIds> ids) {

@@ -287,7 +287,10 @@ final class LuceneShard implements Shard, LiveShard {
     void tick() {
         writer.damage().ifPresent(damage -> workshop.background().flush(() -> stop(damage)));
         long now = workshop.nanoTime().getAsLong();
-        retention.advance(Math.min(maxSeqNo(), numberings.neededSeqNo()), now);
+        long needed = Math.min(maxSeqNo(), numberings.neededSeqNo());
+        // An epoch may begin below a number that earlier ticks have passed.
+        retention.lease("numberings", needed, now + 1);
+        retention.advance(needed, now);
         if (now - flushDueNanos >= 0
                 || workshop.memtables().pressureOn(chargeMemtables(), 0) != MemtableMemory.Pressure.NONE) {
             queueFlush();

@@ -21,10 +21,10 @@ final class ModelNumbers {
     private final Map<Object, Integer> numberOfId = new HashMap<>();
     private final List<Integer> counts = new ArrayList<>();
 
-    ModelNumbers(Model model, Column key, List<Column> order) {
+    ModelNumbers(Model model, Column key, List<Column> order, long seqNo) {
         this.model = model;
         this.key = key;
-        seqNo = model.maxSeqNo();
+        this.seqNo = seqNo;
         List<List<Object>> rows = new ArrayList<>(model.rowsAt(
                 seqNo, Stream.concat(columns().stream(), order.stream()).toList()));
         for (int place = order.size() - 1; place >= 0; place--) {

@@ -25,7 +25,10 @@ final class NumberedCopy implements AutoCloseable {
     NumberedCopy(Path folder, Limits limits, Queue<Write.Renumber> proposals) throws IOException {
         store = new LuceneShardStore(
                 limits, background::nanoTime, background, path -> new FaultyDisk(path, this::maybeFail));
-        numberings().proposeThrough((_, _, entry) -> CompletableFuture.completedFuture(proposals.add(entry)));
+        numberings().proposeThrough((_, _, entry) -> {
+            proposals.add(entry);
+            return CompletableFuture.failedFuture(new IOException("no reply"));
+        });
         open(folder);
     }
 

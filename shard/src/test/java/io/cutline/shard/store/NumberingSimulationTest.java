@@ -13,6 +13,7 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.Write;
+import io.cutline.shard.numbering.Epochs;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.KnownNumbers.Verdict;
 import io.cutline.shard.numbering.NumberScanner;
@@ -204,7 +205,8 @@ class NumberingSimulationTest {
                     ? new Write.Renumber(key, order, newestEpoch(key) - random.nextInt(8) / 7)
                     : proposed;
             if (entry.replaces() == newestEpoch(entry.key())) {
-                epochs.add(new ModelNumbers(model, entry.key(), entry.order()));
+                long seqNo = Math.max(entry.asOf().orElse(model.maxSeqNo()), model.maxSeqNo() - Epochs.MOST_WRITES_AGO);
+                epochs.add(new ModelNumbers(model, entry.key(), entry.order(), seqNo));
             }
             return Codec.of(Write.class).decode(Codec.of(Write.class).encode(entry));
         }

@@ -400,12 +400,38 @@ class NumberingTest {
     }
 
     @Test
+    void theThirdScanOfASmallShardGetsNumbersAtItsOwnCut() throws IOException {
+        apply(document("a", 1), document("b", 2), delete("a"));
+        copy.numberings().proposeThrough((_, _, entry) -> {
+            try {
+                return CompletableFuture.completedFuture(apply(entry));
+            } catch (IOException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        });
+        assertThat(select(KEY, 1, Expr.TRUE).declined()).hasSize(1);
+        assertThat(select(KEY, 1, Expr.TRUE).declined()).hasSize(1);
+        assertThat(setAt(1, Expr.TRUE).numbers()).containsExactly(0, 1);
+        assertThat(set(Expr.TRUE).numbers()).containsExactly(1);
+    }
+
+    @Test
+    void anEpochThatBeginsInThePastKeepsItsRowsUntilItIsSorted() throws IOException {
+        apply(document("a", 1), document("b", 2), delete("a"));
+        copy.pass(5);
+        apply(new Write.Renumber(KEY, List.of(), 0, Optional.of(1L)));
+        copy.background.pass(100);
+        copy.background.runAll();
+        assertThat(set(Expr.TRUE).numbers()).containsExactly(1);
+    }
+
+    @Test
     void scansChooseTheOrderAndRenewItWhenItDriftsOrTheirFiltersChange() throws IOException {
         apply(30_000, i -> document("d" + i, "k" + i % 3, i % 4));
         Expr byKey = Exprs.compare(Op.EQ, new Expr.Ref(1, Type.TEXT), new Expr.Literal(Type.TEXT, "k1"));
         assertThat(scanFor(2, Column.ID, n(Op.EQ, 1))).isEmpty();
         assertThat(scanFor(100, Column.ID, n(Op.EQ, 1)))
-                .containsExactly(new Write.Renumber(Column.ID, List.of(BY_N), 0));
+                .containsExactly(new Write.Renumber(Column.ID, List.of(BY_N), 0, Optional.of(29_999L)));
         assertThat(bytesOf(n(Op.EQ, 2))).isLessThan(10);
 
         apply(3500, i -> document("d" + 7 * i, "k" + 7 * i % 3, i % 4));
