@@ -4,6 +4,7 @@ import io.cutline.core.cpu.CpuScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -14,9 +15,18 @@ import org.apache.lucene.util.IOFunction;
  *
  * @param checkpoint they run it between short steps. It may let other work run, or give the build up
  */
-record Crew(int threads, Runnable checkpoint) {
+record Crew(int threads, Runnable checkpoint, Executor helpers) {
+    /** With threads of its own. */
+    Crew(int threads, Runnable checkpoint) {
+        this(threads, checkpoint, share -> Thread.ofPlatform().name("projection-build").daemon().start(share));
+    }
+
+    Crew helpedBy(Executor others) {
+        return new Crew(threads, checkpoint, others);
+    }
+
     Crew atMost(int most) {
-        return new Crew(Math.min(threads, most), checkpoint);
+        return new Crew(Math.min(threads, most), checkpoint, helpers);
     }
 
     /** As {@link #forEach}, and gives the results in order. */
@@ -36,7 +46,7 @@ record Crew(int threads, Runnable checkpoint) {
     void forEach(int count, IntConsumer work) {
         CpuScheduler.forEach(count, work, share -> {
             for (int helper = 1; helper < Math.min(threads, count); helper++) {
-                Thread.ofPlatform().name("projection-build").daemon().start(share);
+                helpers.execute(share);
             }
         });
     }

@@ -256,7 +256,7 @@ final class Demand {
 
     private void work(boolean builds, ToLongFunction<LiveShard> start, int threads) {
         int dropsBefore = drops.get();
-        Crew crew = new Crew(threads, () -> {
+        Crew own = new Crew(threads, () -> {
             if (!pressed) {
                 CpuScheduler.checkpoint();
             }
@@ -264,6 +264,7 @@ final class Demand {
                 throw new CancellationException();
             }
         });
+        Crew crew = isAwaited() ? own.helpedBy(workshop.builders().awaited()) : own;
         keeper.attempt(Keeper.Step.AID, () -> wanted.links().forEach(Learner::renewLink));
         if (builds) {
             keeper.attempt(Keeper.Step.BUILD, () -> keeper.build(start, crew));
@@ -355,9 +356,15 @@ final class Demand {
         });
     }
 
+    /** Whether joins wait for the next build, or soon will. */
+    private boolean isAwaited() {
+        return !large && misses.get() >= (keeper.projection().isEmpty() ? 1 : LEAST_SCANS);
+    }
+
     private int threadsFor(long rows) {
-        if (learner != null && !large && (keeper.projection().isEmpty() || misses.get() >= LEAST_SCANS)) {
-            return Math.clamp(rows / ROWS_PER_AWAITED_THREAD, 1, Math.min(MOST_THREADS, NodeSetting.CORES.count()));
+        if (isAwaited()) {
+            // The first holds no core of the scheduler's.
+            return Math.clamp(rows / ROWS_PER_AWAITED_THREAD, 1, Math.min(MOST_THREADS, NodeSetting.CORES.count() + 1));
         }
         return Math.clamp(
                 rows / ROWS_PER_THREAD, 1, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS));

@@ -52,8 +52,13 @@ public final class Projections implements AutoCloseable {
      *
      * @param slow for one of {@code manyRows} or more that still serves: as tasks of the {@link CpuScheduler}, at its lowest priority
      * @param quick for the rest, which must not wait for idle cores. A node that is busy for lack of one would have none for long
+     * @param awaited helps with one that joins wait for: as tasks like theirs, so that flushes and merges give way to it
      */
-    public record Builders(Executor slow, Executor quick) {}
+    public record Builders(Executor slow, Executor quick, Executor awaited) {
+        public Builders(Executor slow, Executor quick) {
+            this(slow, quick, quick);
+        }
+    }
 
     /** One of this node's fields, and the origin whose numbers it is joined by. */
     private record Joint(SharedField field, Origin origin) {}

@@ -66,6 +66,7 @@ public final class Loader implements AutoCloseable {
     }
 
     private void pack(LooseRows source, int[] rows, int[] homeOfRow, Pile pile, Runnable checkpoint) {
+        source.fetch(rows);
         long[] names = new long[rows.length];
         int allSlots = 0;
         for (int i = 0; i < rows.length; i++) {

@@ -26,6 +26,10 @@ public final class LooseRows implements Rows {
     private int textBytes;
     private int size;
 
+    /** Keeps the compiler from dropping the reads of {@link #fetch}. */
+    @SuppressWarnings("unused")
+    private long fetched;
+
     public LooseRows(List<Stored> columns) {
         this.columns = columns;
         firstCell = 1 + Math.ceilDiv(columns.size(), Long.SIZE);
@@ -112,6 +116,23 @@ public final class LooseRows implements Rows {
             }
             return row;
         }
+    }
+
+    /** Brings some rows into the CPU's cache, in loops so short that the misses overlap. */
+    void fetch(int[] rows) {
+        long sum = 0;
+        for (int row : rows) {
+            sum += cells[row * stride] + cells[row * stride + stride - 1];
+        }
+        for (int column = 0; column < columns.size() && textBytes > 0; column++) {
+            if (columns.get(column).isText()) {
+                for (int row : rows) {
+                    // The cell of a NULL may hold anything.
+                    sum += text[(int) Math.min(cells[row * stride + firstCell + column] >>> Integer.SIZE, textBytes - 1)];
+                }
+            }
+        }
+        fetched = sum;
     }
 
     /** Only for rows of which no snapshot has been taken. */
