@@ -57,7 +57,8 @@ final class Demand {
     /** A small join index is built on every core, since joins wait for it and leave those idle. */
     private static final int ROWS_PER_AWAITED_THREAD = 1 << 17;
 
-    private static final Duration MOST_WAIT = Duration.ofSeconds(4);
+    /** No join waits for a build that has taken longer, since those that queue behind it would soon be refused. */
+    private static final Duration MOST_WAIT = Duration.ofMillis(1500);
 
     /** A build that has not begun by then is queued behind others. A join that waits also sees this often whether it is still wanted. */
     private static final int WAIT_STEP_MILLIS = 100;
@@ -88,7 +89,7 @@ final class Demand {
     private final ReentrantLock working = new ReentrantLock();
     private final AtomicLong scansSinceBuild = new AtomicLong();
 
-    /** How many joins have found it lacking since it last had all that they want. */
+    /** How many joins have found it lacking since its last build. */
     private final AtomicInteger misses = new AtomicInteger();
 
     /** Ends with the work that was last scheduled. */
@@ -96,6 +97,7 @@ final class Demand {
 
     private final AtomicBoolean following = new AtomicBoolean();
     private volatile long followedAtNanos;
+    private volatile long scheduledAtNanos;
     private volatile long askedAtTick;
     private volatile boolean scheduled;
     private volatile boolean large;
@@ -134,18 +136,17 @@ final class Demand {
                 .isPresent();
     }
 
-    /** Notes a join that it cannot serve. A few of those, by their keys, cost as much as building a small one. */
-    boolean isWorthAwaiting() {
-        return misses.incrementAndGet() >= LEAST_SCANS && !large;
+    /** Notes a join that it cannot serve. A few of those, by their keys, cost as much as building a small one without text. */
+    boolean isWorthAwaiting(Need need) {
+        return !large && wanted.areCoded(need.fields()) && misses.incrementAndGet() >= LEAST_SCANS;
     }
 
     /** Waits without a core while builds go on that give a join what it needs, and says whether one has. */
     boolean await(List<ShardReader> readers, Need need) {
-        long deadline = System.nanoTime() + MOST_WAIT.toNanos();
-        while (!has(readers, need) && !wanted.refusesAny(need.fields()) && System.nanoTime() - deadline < 0) {
+        while (!has(readers, need) && !wanted.refusesAny(need.fields())) {
             schedule();
             CompletableFuture<Void> work = worked;
-            if (work.isDone()) {
+            if (work.isDone() || workshop.nanoTime().getAsLong() - scheduledAtNanos > MOST_WAIT.toNanos()) {
                 break;
             }
             CpuScheduler.await(work.copy().completeOnTimeout(null, WAIT_STEP_MILLIS, TimeUnit.MILLISECONDS));
@@ -264,14 +265,15 @@ final class Demand {
                 throw new CancellationException();
             }
         });
-        Crew crew = isAwaited() ? own.helpedBy(workshop.builders().awaited()) : own;
+        boolean hurries = isAwaited();
+        Crew crew = hurries ? own.helpedBy(workshop.builders().awaited()) : own;
         keeper.attempt(Keeper.Step.AID, () -> wanted.links().forEach(Learner::renewLink));
         if (builds) {
-            keeper.attempt(Keeper.Step.BUILD, () -> keeper.build(start, crew));
+            keeper.attempt(Keeper.Step.BUILD, () -> keeper.build(start, crew, hurries));
+            misses.set(0);
             // The scans that asked for a column which must be copied in another way need not ask again.
             if (keeper.isResting() || !keeper.lacksRows(workshop.shardsOf(index, key))) {
                 scansSinceBuild.set(0);
-                misses.set(0);
             }
         }
         keeper.attempt(Keeper.Step.TIDY, () -> keeper.tidy(crew.checkpoint()));
@@ -343,6 +345,7 @@ final class Demand {
                 && keeper.projection().filter(Projection::isCrowded).isEmpty();
         int threads = builds && !canWait ? threadsFor(rows) : 1;
         CompletableFuture<Void> work = new CompletableFuture<>();
+        scheduledAtNanos = workshop.nanoTime().getAsLong();
         worked = work;
         scheduled = true;
         (canWait ? workshop.builders().slow() : workshop.builders().quick()).execute(() -> {

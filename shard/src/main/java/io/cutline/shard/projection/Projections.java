@@ -226,7 +226,7 @@ public final class Projections implements AutoCloseable {
                 .toList();
         if (!mode().isForced()
                 && !demand.has(readers, need)
-                && !(demand.isWorthAwaiting() && areKnown(learnt, extents) && demand.await(readers, need))) {
+                && !(demand.isWorthAwaiting(need) && areKnown(learnt, extents) && demand.await(readers, need))) {
             workshop.helper().execute(demand::schedule);
             return Optional.empty();
         }
