@@ -4,7 +4,6 @@ import io.cutline.core.cpu.CpuScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -15,18 +14,9 @@ import org.apache.lucene.util.IOFunction;
  *
  * @param checkpoint they run it between short steps. It may let other work run, or give the build up
  */
-record Crew(int threads, Runnable checkpoint, Executor helpers) {
-    /** With threads of its own. */
-    Crew(int threads, Runnable checkpoint) {
-        this(threads, checkpoint, share -> Thread.ofPlatform().name("projection-build").daemon().start(share));
-    }
-
-    Crew helpedBy(Executor others) {
-        return new Crew(threads, checkpoint, others);
-    }
-
+record Crew(int threads, Runnable checkpoint) {
     Crew atMost(int most) {
-        return new Crew(Math.min(threads, most), checkpoint, helpers);
+        return new Crew(Math.min(threads, most), checkpoint);
     }
 
     /** As {@link #forEach}, and gives the results in order. */
@@ -46,7 +36,7 @@ record Crew(int threads, Runnable checkpoint, Executor helpers) {
     void forEach(int count, IntConsumer work) {
         CpuScheduler.forEach(count, work, share -> {
             for (int helper = 1; helper < Math.min(threads, count); helper++) {
-                helpers.execute(share);
+                Thread.ofPlatform().name("projection-build").daemon().start(share);
             }
         });
     }

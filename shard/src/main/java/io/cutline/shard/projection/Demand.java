@@ -3,7 +3,6 @@ package io.cutline.shard.projection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
-import io.cutline.core.settings.NodeSetting;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
@@ -19,10 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,19 +46,10 @@ final class Demand {
     /** A scan is worth sending elsewhere if it costs one cache miss for this many of {@link Workshop#manyRows}. */
     private static final int MANY_ROWS_PER_MISS = 16;
 
-    /** A build that scans need takes a thread for so many rows, and up to half the cores. */
+    /** A build that scans wait for takes a thread for so many rows, and up to half the cores. */
     private static final int ROWS_PER_THREAD = 1 << 20;
 
     private static final int MOST_THREADS = 8;
-
-    /** A small join index is built on every core, since joins wait for it and leave those idle. */
-    private static final int ROWS_PER_AWAITED_THREAD = 1 << 17;
-
-    /** No join waits for a build that has taken longer, since those that queue behind it would soon be refused. */
-    private static final Duration MOST_WAIT = Duration.ofMillis(1500);
-
-    /** A build that has not begun by then is queued behind others. A join that waits also sees this often whether it is still wanted. */
-    private static final int WAIT_STEP_MILLIS = 100;
 
     // In {@link ProjectionMode#RANDOM}.
     private static final int SCANS_PER_DROP = 16;
@@ -88,16 +76,8 @@ final class Demand {
 
     private final ReentrantLock working = new ReentrantLock();
     private final AtomicLong scansSinceBuild = new AtomicLong();
-
-    /** How many joins have found it lacking since its last build. */
-    private final AtomicInteger misses = new AtomicInteger();
-
-    /** Ends with the work that was last scheduled. */
-    private volatile CompletableFuture<Void> worked = CompletableFuture.completedFuture(null);
-
     private final AtomicBoolean following = new AtomicBoolean();
     private volatile long followedAtNanos;
-    private volatile long scheduledAtNanos;
     private volatile long askedAtTick;
     private volatile boolean scheduled;
     private volatile boolean large;
@@ -128,34 +108,6 @@ final class Demand {
         askedAtTick = workshop.tick();
         wanted.ask(need.fields(), need.filtered(), links);
         scansSinceBuild.addAndGet(scans);
-    }
-
-    boolean has(List<ShardReader> readers, Need need) {
-        return keeper.projection()
-                .flatMap(kept -> kept.columnsFor(readers, need.fields()))
-                .isPresent();
-    }
-
-    /** Notes a join that it cannot serve. A few of those, by their keys, cost as much as building a small one without text. */
-    boolean isWorthAwaiting(Need need) {
-        return !large && wanted.areCoded(need.fields()) && misses.incrementAndGet() >= LEAST_SCANS;
-    }
-
-    /** Waits without a core while builds go on that give a join what it needs, and says whether one has. */
-    boolean await(List<ShardReader> readers, Need need) {
-        while (!has(readers, need) && !wanted.refusesAny(need.fields())) {
-            schedule();
-            CompletableFuture<Void> work = worked;
-            if (work.isDone() || workshop.nanoTime().getAsLong() - scheduledAtNanos > MOST_WAIT.toNanos()) {
-                break;
-            }
-            CpuScheduler.await(work.copy().completeOnTimeout(null, WAIT_STEP_MILLIS, TimeUnit.MILLISECONDS));
-            Effort.check();
-            if (!working.isLocked() && !work.isDone()) {
-                break;
-            }
-        }
-        return has(readers, need);
     }
 
     long idleTicks() {
@@ -257,7 +209,7 @@ final class Demand {
 
     private void work(boolean builds, ToLongFunction<LiveShard> start, int threads) {
         int dropsBefore = drops.get();
-        Crew own = new Crew(threads, () -> {
+        Crew crew = new Crew(threads, () -> {
             if (!pressed) {
                 CpuScheduler.checkpoint();
             }
@@ -265,12 +217,9 @@ final class Demand {
                 throw new CancellationException();
             }
         });
-        boolean hurries = isAwaited();
-        Crew crew = hurries ? own.helpedBy(workshop.builders().awaited()) : own;
         keeper.attempt(Keeper.Step.AID, () -> wanted.links().forEach(Learner::renewLink));
         if (builds) {
-            keeper.attempt(Keeper.Step.BUILD, () -> keeper.build(start, crew, hurries));
-            misses.set(0);
+            keeper.attempt(Keeper.Step.BUILD, () -> keeper.build(start, crew));
             // The scans that asked for a column which must be copied in another way need not ask again.
             if (keeper.isResting() || !keeper.lacksRows(workshop.shardsOf(index, key))) {
                 scansSinceBuild.set(0);
@@ -344,9 +293,6 @@ final class Demand {
                 && (!builds || keeper.serves())
                 && keeper.projection().filter(Projection::isCrowded).isEmpty();
         int threads = builds && !canWait ? threadsFor(rows) : 1;
-        CompletableFuture<Void> work = new CompletableFuture<>();
-        scheduledAtNanos = workshop.nanoTime().getAsLong();
-        worked = work;
         scheduled = true;
         (canWait ? workshop.builders().slow() : workshop.builders().quick()).execute(() -> {
             try {
@@ -354,21 +300,11 @@ final class Demand {
             } finally {
                 builder.release(builds ? 1 : 0);
                 scheduled = false;
-                work.complete(null);
             }
         });
     }
 
-    /** Whether joins wait for the next build, or soon will. */
-    private boolean isAwaited() {
-        return !large && misses.get() >= (keeper.projection().isEmpty() ? 1 : LEAST_SCANS);
-    }
-
-    private int threadsFor(long rows) {
-        if (isAwaited()) {
-            // The first holds no core of the scheduler's.
-            return Math.clamp(rows / ROWS_PER_AWAITED_THREAD, 1, Math.min(MOST_THREADS, NodeSetting.CORES.count() + 1));
-        }
+    private static int threadsFor(long rows) {
         return Math.clamp(
                 rows / ROWS_PER_THREAD, 1, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS));
     }

@@ -181,23 +181,11 @@ final class Keeper {
         return before != null && !before.equals(projection);
     }
 
-    private boolean holds(Stored column) {
-        return projection().stream()
-                .flatMap(kept -> kept.members().stream())
-                .anyMatch(member -> member.columns().contains(column));
-    }
-
-    /**
-     * Copies the rows that it lacks.
-     *
-     * @param hurries whether to leave new columns of text for the next build. They take longer than all the rest
-     */
-    void build(ToLongFunction<LiveShard> start, Crew crew, boolean hurries) {
+    /** Copies the rows that it lacks. */
+    void build(ToLongFunction<LiveShard> start, Crew crew) {
         long startTick = workshop.tick();
         List<LiveShard> shards = workshop.shardsOf(index, key);
-        List<Stored> columns = wanted.columns().stream()
-                .filter(column -> !hurries || !column.isText() || holds(column))
-                .toList();
+        List<Stored> columns = wanted.columns();
         long rows = Workshop.rowsOf(shards);
         Optional<Projection> kept = sound(rows);
         if (kept.isPresent()) {

@@ -52,13 +52,8 @@ public final class Projections implements AutoCloseable {
      *
      * @param slow for one of {@code manyRows} or more that still serves: as tasks of the {@link CpuScheduler}, at its lowest priority
      * @param quick for the rest, which must not wait for idle cores. A node that is busy for lack of one would have none for long
-     * @param awaited helps with one that joins wait for: as tasks like theirs, so that flushes and merges give way to it
      */
-    public record Builders(Executor slow, Executor quick, Executor awaited) {
-        public Builders(Executor slow, Executor quick) {
-            this(slow, quick, quick);
-        }
-    }
+    public record Builders(Executor slow, Executor quick) {}
 
     /** One of this node's fields, and the origin whose numbers it is joined by. */
     private record Joint(SharedField field, Origin origin) {}
@@ -225,18 +220,17 @@ public final class Projections implements AutoCloseable {
                 .mapToObj(i -> new Learnt(all.get(i), all.get(i).notice(extents.get(i))))
                 .toList();
         if (!mode().isForced()
-                && !demand.has(readers, need)
-                && !(demand.isWorthAwaiting(need) && areKnown(learnt, extents) && demand.await(readers, need))) {
+                && demand.keeper
+                        .projection()
+                        .flatMap(kept -> kept.columnsFor(readers, need.fields()))
+                        .isEmpty()) {
             workshop.helper().execute(demand::schedule);
             return Optional.empty();
         }
-        return areKnown(learnt, extents) ? Optional.of(learnt) : Optional.empty();
-    }
-
-    private boolean areKnown(List<Learnt> learnt, List<List<Extent>> extents) {
-        return IntStream.range(0, learnt.size())
-                .allMatch(
-                        i -> learnt.get(i).learner().await(learnt.get(i).numbers(), extents.get(i), mode().isForced()));
+        return IntStream.range(0, joins.size())
+                        .allMatch(i -> all.get(i).await(learnt.get(i).numbers(), extents.get(i), mode().isForced()))
+                ? Optional.of(learnt)
+                : Optional.empty();
     }
 
     Learner learner(SharedField field, Origin origin, Supplier<KeyIds> ids) {

@@ -80,12 +80,6 @@ final class WantedColumns {
         return fields.stream().anyMatch(refused::containsKey);
     }
 
-    /** Whether all of these are held, or are going to be, as codes. */
-    boolean areCoded(Collection<SharedField> fields) {
-        return !refusesAny(fields)
-                && fields.stream().map(Stored::of).noneMatch(column -> column.isText() || uncoded.contains(column));
-    }
-
     List<Stored> columns() {
         return read.keySet().stream()
                 .filter(field -> !refused.containsKey(field))

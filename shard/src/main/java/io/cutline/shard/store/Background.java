@@ -26,9 +26,6 @@ interface Background extends AutoCloseable {
     /** Starts long work that takes only the cores that queries leave idle. */
     void whenIdle(Runnable task);
 
-    /** Starts work that queries wait for, and that takes its turns at the cores as a heavy one does. */
-    void asQuery(Runnable task);
-
     @Override
     void close();
 }

@@ -65,11 +65,6 @@ final class BackgroundThreads implements Background {
     }
 
     @Override
-    public void asQuery(Runnable task) {
-        cpu.executor(Priority.HEAVY).execute(task);
-    }
-
-    @Override
     public void whenIdle(Runnable task) {
         cpu.executor(Priority.BACKGROUND).execute(task);
     }

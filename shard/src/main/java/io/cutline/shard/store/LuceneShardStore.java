@@ -101,7 +101,7 @@ public final class LuceneShardStore implements ShardStore {
                 limits.pool().child(MemoryUse.PROJECTIONS),
                 shards,
                 background::flush,
-                new Projections.Builders(background::whenIdle, background::build, background::asQuery),
+                new Projections.Builders(background::whenIdle, background::build),
                 nanoTime);
         this.disk = disk;
         this.background = background;

@@ -84,11 +84,6 @@ final class ManualBackground implements Background {
     }
 
     @Override
-    public void asQuery(Runnable task) {
-        tasks.add(task);
-    }
-
-    @Override
     public void whenIdle(Runnable task) {
         tasksForIdleCores.incrementAndGet();
         tasks.add(task);
