@@ -155,7 +155,13 @@ public final class LocalNumberings implements Numberings {
 
     @Override
     public Optional<Extent> extent(ShardReader reader, Column key) {
-        ask(List.of(reader), key, Optional.empty());
+        ShardNumberings shard = shards.get(((PartsReader) reader).source());
+        if (forcing.isPresent()) {
+            ask(List.of(reader), key, Optional.empty());
+        } else if (mode != ProjectionMode.OFF && shard != null && Numberings.canNumber(key)) {
+            // It is asked of one shard after another, so waits would add up.
+            ask(shard, key);
+        }
         return open((PartsReader) reader, key).map(LocalNumberings::extentOf);
     }
 

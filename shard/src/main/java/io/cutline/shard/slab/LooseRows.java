@@ -128,7 +128,8 @@ public final class LooseRows implements Rows {
             if (columns.get(column).isText()) {
                 for (int row : rows) {
                     // The cell of a NULL may hold anything.
-                    sum += text[(int) Math.min(cells[row * stride + firstCell + column] >>> Integer.SIZE, textBytes - 1)];
+                    sum += text[
+                            (int) Math.min(cells[row * stride + firstCell + column] >>> Integer.SIZE, textBytes - 1)];
                 }
             }
         }
