@@ -279,6 +279,10 @@ public final class Peer {
         return news;
     }
 
+    synchronized boolean isDeadAndListed() {
+        return listedDown && isDead();
+    }
+
     public synchronized boolean isDead() {
         return refusedNanos.isPresent();
     }

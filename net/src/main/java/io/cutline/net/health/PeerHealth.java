@@ -33,21 +33,11 @@ import java.util.stream.Stream;
  * laggard is at fault, and loses what it leads. Only speed depends on these verdicts, never an answer.
  */
 public final class PeerHealth {
-    private static final Duration TICK = Duration.ofMillis(200);
+    static final Duration TICK = Duration.ofMillis(200);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    /** Peers take turns, so pings cost no more in a large cluster or an overloaded one. */
-    private static final int ROUTINE_PINGS_PER_TICK = 5;
-
-    private static final int URGENT_PINGS_PER_TICK = 10;
-
-    /** Among small nodes there is one routine ping a tick, and this many urgent ones. */
-    private static final int SPARING_URGENT_PINGS_PER_TICK = 3;
-
-    private static final int SPARING_TICKS = 3;
-
-    private static final long WATCH_NANOS = Duration.ofSeconds(10).toNanos();
-    private static final long OPINION_NANOS = Duration.ofSeconds(2).toNanos();
+    static final long WATCH_NANOS = Duration.ofSeconds(10).toNanos();
+    static final long OPINION_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final int FEW = 5;
 
@@ -84,37 +74,6 @@ public final class PeerHealth {
     /** Far more than a burst of bulks causes on a sound link. */
     private static final long BACKLOG_NANOS = Duration.ofMillis(500).toNanos();
 
-    private static final class Pinged {
-        final String name;
-        final RoundTrips trips = new RoundTrips();
-        final RoundTrips writeTrips = new RoundTrips();
-        final Stalls stalls = new Stalls();
-        /** By the node in question, when this peer's opinion of it was last wanted. */
-        final Map<String, Long> questions = new TreeMap<>();
-
-        Pong lastPong = Pong.NONE;
-        /** Disks are compared as a pong arrives, since a stall that they share would leave an older figure behind. */
-        boolean hasMuchFasterDisk;
-
-        OptionalLong diskLaggedNanos = OptionalLong.empty();
-        /** The last that it told of, which outlasts a ping that fails. */
-        Optional<Long> pausedNanos = Optional.empty();
-
-        boolean takesWrites;
-        boolean votesAlongside;
-        OptionalLong askedAboutNanos = OptionalLong.empty();
-        long watchedNanos;
-
-        /** When it was last watched for this node's own sake, and not only for an opinion. */
-        OptionalLong neededNanos = OptionalLong.empty();
-
-        long pingedInTick;
-
-        Pinged(String name) {
-            this.name = name;
-        }
-    }
-
     private final Transport transport;
     private final Scheduler scheduler;
     private final OwnDisk disk;
@@ -125,7 +84,7 @@ public final class PeerHealth {
     private ClusterState listed = ClusterState.EMPTY;
     private long lostNanos;
     private Map<String, Spread> backlogs = Map.of();
-    private long ticks;
+    private final PingTurns turns = new PingTurns(this::peer);
     private volatile Timings timings = Timings.DEFAULT;
 
     public PeerHealth(Transport transport, Scheduler scheduler) {
@@ -230,14 +189,6 @@ public final class PeerHealth {
         } else {
             watch(node);
         }
-    }
-
-    /** Small nodes also give up on one that is both dead and listed as down. */
-    private boolean isNeeded(Pinged peer, long now) {
-        return now - peer.neededNanos.orElse(now - 2 * WATCH_NANOS) <= WATCH_NANOS
-                && !(timings.areSparing()
-                        && !listed.isUp(peer.name)
-                        && peer(peer.name).isDead());
     }
 
     private void watchForOthers(String node) {
@@ -415,7 +366,7 @@ public final class PeerHealth {
         Spread best = fastest();
         long now = scheduler.nanoTime();
         return watched.values().stream()
-                .filter(peer -> isNeeded(peer, now))
+                .filter(peer -> turns.isNeeded(peer, timings, now))
                 .map(peer -> peer.name)
                 .filter(node -> spread(node).lagsBehind(best))
                 .toList();
@@ -527,7 +478,6 @@ public final class PeerHealth {
 
     private synchronized List<Runnable> takeTurns() {
         long now = scheduler.nanoTime();
-        ticks++;
         Spread best = fastest();
         Predicate<Pinged> forgotten = peer -> now - peer.watchedNanos > WATCH_NANOS;
         watched.forEach((node, peer) ->
@@ -537,50 +487,14 @@ public final class PeerHealth {
         backlogs = new TreeMap<>();
         watched.keySet().forEach(node -> backlogs.put(node, writeSpread(node)));
         backlogs.values().removeIf(spread -> spread.lowNanos() < BACKLOG_NANOS);
-        Predicate<Pinged> urgent = peer -> !peer.questions.isEmpty()
-                || (timings.areSparing() && now - peer.askedAboutNanos.orElse(now - OPINION_NANOS) < OPINION_NANOS)
-                || (isWorthHaste(peer, now)
-                        && (peer.trips.isInDoubt(now)
-                                || (peer.takesWrites && (peer.writeTrips.isInDoubt(now) || disk.isSlow()))));
-        return turns(urgent)
+        return turns.next(watched.values(), timings, disk.isSlow(), now).stream()
                 .flatMap(peer -> peer.takesWrites
                         ? Stream.of(preparePing(peer, now), prepareWritePing(peer, now))
                         : Stream.of(preparePing(peer, now)))
                 .toList();
     }
 
-    /** A small node that is slow and still answers is likely to be overloaded, and its dozens of peers must not all ping it the more. */
-    private boolean isWorthHaste(Pinged peer, long now) {
-        return !timings.areSparing()
-                || (isNeeded(peer, now)
-                        && (peer.votesAlongside
-                                || ticks - peer.pingedInTick >= SPARING_TICKS
-                                || peer(peer.name).nanosSinceHeard() > 2 * TICK.toNanos()));
-    }
-
-    private Stream<Pinged> turns(Predicate<Pinged> urgent) {
-        if (!timings.areSparing()) {
-            return Stream.concat(
-                    longestUnpinged(urgent, URGENT_PINGS_PER_TICK).stream(),
-                    longestUnpinged(urgent.negate(), ROUTINE_PINGS_PER_TICK).stream());
-        }
-        // Fellow voters are few and matter most, so they have every second tick to themselves.
-        boolean fellows = ticks % 2 == 0;
-        return Stream.concat(
-                longestUnpinged(urgent, SPARING_URGENT_PINGS_PER_TICK).stream(),
-                longestUnpinged(urgent.negate().and(peer -> peer.votesAlongside == fellows), 1).stream());
-    }
-
-    private List<Pinged> longestUnpinged(Predicate<Pinged> among, int count) {
-        return watched.values().stream()
-                .filter(among)
-                .sorted(Comparator.comparingLong(peer -> peer.pingedInTick))
-                .limit(count)
-                .toList();
-    }
-
     private Runnable preparePing(Pinged peer, long now) {
-        peer.pingedInTick = ticks;
         RoundTrips.Ping timed = peer.trips.sent(now);
         Ping ping = new Ping(List.copyOf(peer.questions.keySet()));
         Optional<Long> pausedBefore = pausedAtBothEnds(peer);
