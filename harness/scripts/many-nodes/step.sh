@@ -190,15 +190,15 @@ timed_run() {
     --json "$results/bench.json" --samples "$results/samples.csv" "${bench_options[@]}" 2>&1 | tee "$results/bench.txt"
 }
 
-# as_server N COMMAND...: in a rehearsal, on that server's cores and in its folders.
-as_server() (
-  first=$((first_core + $1 * cores_each))
+# as_server N COMMAND...: in a rehearsal, on that server's cores and in its folders. It needs a process of its own.
+as_server() {
+  local first=$((first_core + $1 * cores_each))
   taskset -pc "$first-$((first + cores_each - 1))" "$BASHPID" > /dev/null
   cpus=$(seq -s ' ' -f cpu%.0f "$first" $((first + cores_each - 1)))
   bind=${hosts[$1]} work+=/$1 results+=/$1
   mkdir -p "$work" "$results"
   "${@:2}"
-)
+}
 
 stop_node() {
   kill -KILL "$(< "$work/pid")" 2> /dev/null || true

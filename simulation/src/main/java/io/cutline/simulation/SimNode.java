@@ -85,7 +85,8 @@ public final class SimNode implements Scheduler, Transport {
         return calls;
     }
 
-    public Map<String, Long> callsByName() {
+    /** Those that it has answered, and after the word "made", the others. */
+ public Map<String, Long> callsByName() {
         return new TreeMap<>(callsByName);
     }
 
@@ -98,8 +99,8 @@ public final class SimNode implements Scheduler, Transport {
         return Set.copyOf(peers);
     }
 
-    private void count(String peer, Rpc<?, ?> rpc) {
-        callsByName.merge(rpc.name(), 1L, Long::sum);
+    private void count(String peer, String call) {
+ callsByName.merge(call, 1L, Long::sum);
         calls++;
         if (!peer.equals(name)) {
             peers.add(peer);
@@ -198,7 +199,7 @@ public final class SimNode implements Scheduler, Transport {
     @Override
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
         CompletableFuture<R> reply = new CompletableFuture<>();
-        count(node, rpc);
+        count(node, "made " + rpc.name());
         simulation.countCall(rpc.name());
         byte[] encoded = rpc.request().encode(request);
         Timer timer = schedule(timeout, () -> reply.completeExceptionally(new NoReply(node, "timed out")));
@@ -274,7 +275,7 @@ public final class SimNode implements Scheduler, Transport {
             schedule(Duration.ofNanos(stallNanos), () -> handle(call));
             return;
         }
-        count(caller.name, rpc);
+        count(caller.name, rpc.name());
         @SuppressWarnings("unchecked")
         Handler<Q, R> handler = (Handler<Q, R>) handlers.get(rpc.name());
         if (handler == null) {

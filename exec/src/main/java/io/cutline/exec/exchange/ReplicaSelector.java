@@ -96,14 +96,17 @@ final class ReplicaSelector {
         Candidate candidate = new Candidate(node, node.equals(exchanges.transport.self()));
         boolean suspect = peer.isSuspect();
         candidate.busyNanos = peer.waitNanos(nowNanos) + (suspect ? SUSPECT_NANOS : 0);
+        if (sparing) {
+            // A small node that only stalled is needed again at once, since one twin cannot do the work of three.
+            candidate.busyNanos += !candidate.self && peer.sitsOut(nowNanos) ? ON_TRIAL_NANOS : 0;
+            return candidate;
+        }
         if (!candidate.self && exchanges.shadowTraffic.isOnTrial(node, peer, nowNanos)) {
             candidate.busyNanos += ON_TRIAL_NANOS;
             if (!suspect) {
                 onTrial.add(node);
             }
-        } else if (!candidate.self && sparing && peer.sitsOut(nowNanos)) {
-            candidate.busyNanos += ON_TRIAL_NANOS;
-        }
+        } 
         if (!candidate.self && exchanges.shadowTraffic.hasJustMissed(node, nowNanos)) {
             candidate.busyNanos += MISSED_NANOS;
         }

@@ -51,6 +51,11 @@ final class ScanStage implements Stage<Packed> {
     /** A request and its reply wait for a small node's core about this often, at the two ends. */
     private static final int QUEUES_ON_THE_WAY = 5;
 
+    /** What a request costs a small node, apart from scanning. Were that not counted, a burst would all go to whichever looked best. */
+    private static final long SMALL_CALL_NANOS = Duration.ofMillis(2).toNanos();
+
+    private static final long SMALL_RELAY_NANOS = Duration.ofMillis(12).toNanos();
+
     private final ExchangeManager exchanges;
     private final ExchangeManager.Job job;
     private final ExchangeManager.LocalWorker local;
@@ -319,6 +324,9 @@ final class ScanStage implements Stage<Packed> {
         @Override
         public long workNanos() {
             long nanos = (long) (request.cursors().size() * latency.nanosPerShard());
+            if (exchanges.health.timings().areSparing() && !background) {
+                return to.relay() ? SMALL_RELAY_NANOS : nanos + SMALL_CALL_NANOS;
+            }
             return background || to.relay() || nanos < LONG_SCAN_NANOS ? 0 : nanos;
         }
 

@@ -1,5 +1,6 @@
 package io.cutline.exec.exchange;
 
+import io.cutline.net.state.Timings;
 import io.cutline.core.cpu.Priority;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -87,7 +88,7 @@ final class ShadowTraffic {
                     .toList();
             boolean light = !cursors.isEmpty() && cursors.size() * latency.nanosPerShard() < LIGHT_NANOS;
             if (light && waiting.compareAndSet(false, true)) {
-                long dueNanos = now() + latency.patienceNanos(cursors.size(), job.bytes(), exchanges.health.timings());
+                long dueNanos = now() + latency.patienceNanos(cursors.size(), job.bytes(), Timings.DEFAULT);
                 var request = new ScanRequest(
                         job.id(),
                         Optional.of(job.fragment()),

@@ -75,7 +75,7 @@ final class Clients {
                 .thenCompose(state -> {
                     Ticket ticket = node.scans.door.enter(0, MAX_QUEUE_WAIT);
                     return ticket.admitted()
-                            .thenCompose(_ -> run(node, state, figures))
+                            .thenCompose(_ -> run(node, state, figures, request))
                             .whenComplete((_, _) -> ticket.close());
                 })
                 .whenComplete((_, failure) -> request.end(Optional.ofNullable(failure)
@@ -83,11 +83,14 @@ final class Clients {
     }
 
     /** One join in twenty reads three indices. One in 150 has tens of thousands of rows, and an export holds its cut for seconds. */
-    private CompletableFuture<?> run(SmallNode node, ClusterState state, Figures figures) {
+    private CompletableFuture<?> run(SmallNode node, ClusterState state, Figures figures, Figures.Request request) {
         double kind = random.nextDouble();
         double weight = Math.min(8, Math.exp(random.nextGaussian(-0.32, 0.8)));
         Duration output = Duration.ofMillis(kind < 0.001 ? 600 : kind < 0.0065 ? random.nextInt(80, 300) : 2);
-        List<IndexInfo> indices = Stream.of("buyers", "suppliers", "orders")
+        if (kind >= 0.0065) {
+ figures.lightJoins.include(request);
+ }
+ List<IndexInfo> indices = Stream.of("buyers", "suppliers", "orders")
                 .skip(kind > 0.95 ? 0 : 1)
                 .map(state::requireIndex)
                 .toList();

@@ -40,7 +40,11 @@ final class Figures {
             return all.getLast();
         }
 
-        private Stream<Request> counted() {
+        void include(Request request) {
+ all.add(request);
+ }
+
+ private Stream<Request> counted() {
             return all.stream().filter(request -> request.failure.isEmpty() || !request.coordinator.hasCrashed());
         }
 
@@ -70,7 +74,11 @@ final class Figures {
     }
 
     final Requests joins = new Requests();
-    final Requests bulks = new Requests();
+    
+ /** Those of the joins that have few rows, and so take their coordinator little time. */
+ final Requests lightJoins = new Requests();
+
+ final Requests bulks = new Requests();
     final List<Double> cutAges = new ArrayList<>();
     private final String phase;
     private final SmallCluster cluster;
@@ -101,7 +109,7 @@ final class Figures {
                 Comparator.comparingLong(number -> busyNanos[number]));
         Map<String, Long> ends = cluster.machines.get(most).callsByName();
         ends.replaceAll((name, count) -> count - endsBefore.get(most).getOrDefault(name, 0L));
-        busiest = cluster.machines.get(most).name + " made or answered " + rates(ends, seconds, 4);
+        busiest = cluster.machines.get(most).name + ": " + rates(ends, seconds, 6);
     }
 
     private static double percentile(List<Double> values, double share) {
@@ -152,7 +160,7 @@ final class Figures {
     /** A node takes its own pulse, with no message. */
     private static String rates(Map<String, Long> counts, double nodeSeconds, int most) {
         return counts.entrySet().stream()
-                .filter(count -> !count.getKey().equals("peer.pulse"))
+                .filter(count -> !count.getKey().endsWith("peer.pulse"))
                 .filter(count -> count.getValue() > 0.2 * nodeSeconds)
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                 .limit(most)
@@ -165,7 +173,7 @@ final class Figures {
         return String.join(
                 "\n  ",
                 "%s, %.0f s".formatted(phase, seconds),
-                "joins " + joins,
+                "joins " + joins, "light " + lightJoins,
                 "bulks " + bulks,
                 "cut age p50 %.0f p99 %.0f max %.0f ms"
                         .formatted(cutAgeMillis(0.5), cutAgeMillis(0.99), cutAgeMillis(1)),

@@ -56,7 +56,9 @@ public final class SmallMachine implements SimCore.Tariff {
             case WRITE -> 1_100_000;
             case QUERY, BULK -> 1_200_000;
         };
-        return bothWays / 2 + 10L * bytes;
+        // Writes and commands have ids that no seed decides, and whose encodings differ in length.
+        int chargedBytes = lane == Rpc.Lane.WRITE || bytes < 1024 ? 0 : bytes;
+        return bothWays / 2 + 10L * chargedBytes;
     }
 
     @Override

@@ -97,7 +97,7 @@ public final class Peer {
 
     private long wellSinceNanos;
     private long straggledNanos;
-    private OptionalLong listedUpNanos = OptionalLong.empty();
+    private OptionalLong returnedNanos = OptionalLong.empty();
     private double slowStartTurns;
 
     private int openRequests;
@@ -137,9 +137,9 @@ public final class Peer {
      * share that need not rises with the square of the time. Each call counts as a scan.
      */
     public synchronized boolean sitsOut(long nowNanos) {
-        double progress = listedUpNanos.isEmpty()
+        double progress = returnedNanos.isEmpty()
                 ? 1
-                : (double) (nowNanos - listedUpNanos.getAsLong()) / (double) SLOW_START_NANOS;
+                : (double) (nowNanos - returnedNanos.getAsLong()) / (double) SLOW_START_NANOS;
         slowStartTurns = slowStartTurns % 1 + Math.min(1, progress * progress);
         return slowStartTurns < 1;
     }
@@ -259,10 +259,12 @@ public final class Peer {
 
     /** A node whose replies all come late is heard from all the time. So only a call that was sent after a probe can answer it. */
     synchronized void replied(long sentNanos) {
-        everHeard = true;
+        boolean wasKnown = everHeard;
+ everHeard = true;
         if (sentNanos - refusedNanos.orElse(sentNanos) > 0) {
             refusedNanos = OptionalLong.empty();
-        }
+ returnedNanos = wasKnown ? OptionalLong.of(clock.nanoTime()) : returnedNanos;
+ }
         heardNanos = clock.nanoTime();
         if (sentNanos - askedNanos.orElse(sentNanos) >= 0) {
             askedNanos = OptionalLong.empty();
@@ -290,7 +292,7 @@ public final class Peer {
     synchronized void setListedDown(boolean down) {
         if (down != listedDown) {
             listedDown = down;
-            listedUpNanos = down ? OptionalLong.empty() : OptionalLong.of(clock.nanoTime());
+            returnedNanos = down ? OptionalLong.empty() : OptionalLong.of(clock.nanoTime());
             unwell();
         }
     }
@@ -381,11 +383,13 @@ public final class Peer {
         if (answered) {
             replied(probedNanos);
             answeredOnQueryLane();
-            if (timings.get().areSparing()) {
-                // On a small node a probe waits with the requests, and a node that is avoided gets nothing else.
+            boolean small = timings.get().areSparing();
+            if (small) {
+                // There a probe waits with the requests. Making it a suspect for that would bring its twins down in turn.
                 queue.record(Math.min(heardNanos - probedNanos, MOST_GAP_NANOS), heardNanos);
+                delay.record(heardNanos - probedNanos, heardNanos);
             }
-            boolean prompt = heardNanos - probedNanos <= promptNanos();
+            boolean prompt = small || heardNanos - probedNanos <= promptNanos();
             probesOwed = prompt ? Math.max(0, probesOwed - 1) : PROBES_TO_RECOVER;
         } else {
             failed();

@@ -32,7 +32,7 @@ final class PingTurns {
         Predicate<Pinged> inDoubt =
                 peer -> peer.trips.isInDoubt(now) || (peer.takesWrites && (peer.writeTrips.isInDoubt(now) || slowDisk));
         Predicate<Pinged> urgent = peer -> !peer.questions.isEmpty()
-                || (sparing && isWithin(PeerHealth.OPINION_NANOS, peer.askedAboutNanos, now))
+                || (sparing && isWorthHaste(peer) && isWithin(PeerHealth.OPINION_NANOS, peer.askedAboutNanos, now))
                 || ((!sparing || (isNeeded(peer, timings, now) && isWorthHaste(peer))) && inDoubt.test(peer));
         // Among small nodes, fellow voters have every second tick to themselves. They are few, and matter most.
         Predicate<Pinged> routine = urgent.negate().and(peer -> !sparing || peer.votesAlongside == (ticks % 2 == 0));
@@ -54,7 +54,7 @@ final class PingTurns {
     private boolean isWorthHaste(Pinged peer) {
         return peer.votesAlongside
                 || ticks - peer.pingedInTick >= SPARING_TICKS
-                || peers.apply(peer.name).nanosSinceHeard() > 2 * PeerHealth.TICK.toNanos();
+                || peers.apply(peer.name).nanosSinceHeard() > (SPARING_TICKS + 1) * PeerHealth.TICK.toNanos();
     }
 
     private static boolean isWithin(long nanos, OptionalLong thenNanos, long now) {
