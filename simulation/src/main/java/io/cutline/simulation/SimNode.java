@@ -86,7 +86,7 @@ public final class SimNode implements Scheduler, Transport {
     }
 
     /** Those that it has answered, and after the word "made", the others. */
- public Map<String, Long> callsByName() {
+    public Map<String, Long> callsByName() {
         return new TreeMap<>(callsByName);
     }
 
@@ -100,7 +100,7 @@ public final class SimNode implements Scheduler, Transport {
     }
 
     private void count(String peer, String call) {
- callsByName.merge(call, 1L, Long::sum);
+        callsByName.merge(call, 1L, Long::sum);
         calls++;
         if (!peer.equals(name)) {
             peers.add(peer);

@@ -174,7 +174,9 @@ final class Reconfigurer {
     private void yieldToPreferred(GroupInfo group, long term) throws InterruptedException {
         String preferred = group.target().getFirst();
         // A node that has just come back is busy catching up and compiling, and its election would be slow.
- if (!context.metadata().state().isUp(preferred) || !context.health().peer(preferred).hasBeenWellFor(Peer.PROBATION) || !context.health().isFitToLead(preferred, group.members())) {
+        if (!context.metadata().state().isUp(preferred)
+                || !context.health().peer(preferred).hasBeenWellFor(Peer.PROBATION)
+                || !context.health().isFitToLead(preferred, group.members())) {
             orders.rest(AFTER_FAILURE);
             return;
         }

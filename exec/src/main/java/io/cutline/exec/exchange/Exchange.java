@@ -247,7 +247,8 @@ public final class Exchange<P> implements AutoCloseable {
 
     /** To pass on all that overloaded nodes refuse would multiply their load. So it waits, and in the end is refused here. */
     private void sendIfAffordable(String node, List<Split> splits) {
-        if (splits.stream().noneMatch(Split::hasMetOverload) || exchanges.budget.spendOnRetry(node, now())) {
+        if (splits.stream().noneMatch(Split::hasMetOverload)
+                || exchanges.budget.spendOnRetry(node, splits.getFirst().nodes(), now())) {
             send(node, splits);
             return;
         }
@@ -501,7 +502,9 @@ public final class Exchange<P> implements AutoCloseable {
             stage.assign(attempt.unhedged(), (node, splits) -> {
                 Peer other = exchanges.health.peer(node);
                 boolean promising = !other.isSuspect() && (suspect || !other.isOverloaded());
-                if (promising && exchanges.budget.spendOnHedge(node, suspect)) {
+                if (promising
+                        && exchanges.budget.spendOnHedge(
+                                attempt.splits.getFirst().nodes(), suspect)) {
                     hedge(node, splits);
                 }
             });

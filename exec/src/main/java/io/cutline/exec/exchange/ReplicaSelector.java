@@ -106,7 +106,7 @@ final class ReplicaSelector {
             if (!suspect) {
                 onTrial.add(node);
             }
-        } 
+        }
         if (!candidate.self && exchanges.shadowTraffic.hasJustMissed(node, nowNanos)) {
             candidate.busyNanos += MISSED_NANOS;
         }

@@ -1,11 +1,11 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.net.state.Timings;
 import io.cutline.core.cpu.Priority;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.WorkerCalls;
 import io.cutline.net.health.Peer;
+import io.cutline.net.state.Timings;
 import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
 import java.util.List;

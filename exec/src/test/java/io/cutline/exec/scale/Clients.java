@@ -88,9 +88,9 @@ final class Clients {
         double weight = Math.min(8, Math.exp(random.nextGaussian(-0.32, 0.8)));
         Duration output = Duration.ofMillis(kind < 0.001 ? 600 : kind < 0.0065 ? random.nextInt(80, 300) : 2);
         if (kind >= 0.0065) {
- figures.lightJoins.include(request);
- }
- List<IndexInfo> indices = Stream.of("buyers", "suppliers", "orders")
+            figures.lightJoins.include(request);
+        }
+        List<IndexInfo> indices = Stream.of("buyers", "suppliers", "orders")
                 .skip(kind > 0.95 ? 0 : 1)
                 .map(state::requireIndex)
                 .toList();

@@ -41,10 +41,10 @@ final class Figures {
         }
 
         void include(Request request) {
- all.add(request);
- }
+            all.add(request);
+        }
 
- private Stream<Request> counted() {
+        private Stream<Request> counted() {
             return all.stream().filter(request -> request.failure.isEmpty() || !request.coordinator.hasCrashed());
         }
 
@@ -74,11 +74,11 @@ final class Figures {
     }
 
     final Requests joins = new Requests();
-    
- /** Those of the joins that have few rows, and so take their coordinator little time. */
- final Requests lightJoins = new Requests();
 
- final Requests bulks = new Requests();
+    /** Those of the joins that have few rows, and so take their coordinator little time. */
+    final Requests lightJoins = new Requests();
+
+    final Requests bulks = new Requests();
     final List<Double> cutAges = new ArrayList<>();
     private final String phase;
     private final SmallCluster cluster;
@@ -173,7 +173,8 @@ final class Figures {
         return String.join(
                 "\n  ",
                 "%s, %.0f s".formatted(phase, seconds),
-                "joins " + joins, "light " + lightJoins,
+                "joins " + joins,
+                "light " + lightJoins,
                 "bulks " + bulks,
                 "cut age p50 %.0f p99 %.0f max %.0f ms"
                         .formatted(cutAgeMillis(0.5), cutAgeMillis(0.99), cutAgeMillis(1)),

@@ -50,7 +50,6 @@ class SmallNodesTest {
                 .map(phase -> clients.offer(phase, Duration.ofSeconds(5), 60, 2500))
                 .toList();
         clients.finish();
- 
 
         assertThat(clients.violations).isEmpty();
         assertThat(phases.getFirst().joins.millis(0.9)).isLessThan(100);
@@ -60,7 +59,7 @@ class SmallNodesTest {
             assertThat(phase.joins.failures()).as("%s", phase).isEmpty();
             assertThat(phase.bulks.failures()).as("%s", phase).isEmpty();
             // Among a few hundred joins, p99 is decided by whether three with many rows happen to come.
- assertThat(phase.lightJoins.millis(1)).as("%s", phase).isLessThan(400);
+            assertThat(phase.lightJoins.millis(1)).as("%s", phase).isLessThan(400);
             assertThat(phase.callsOfEach("peer.ping")).as("%s", phase).isLessThan(12);
             assertThat(phase.cutAgeMillis(1)).as("%s", phase).isLessThan(5000);
         }

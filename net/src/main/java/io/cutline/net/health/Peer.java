@@ -260,11 +260,11 @@ public final class Peer {
     /** A node whose replies all come late is heard from all the time. So only a call that was sent after a probe can answer it. */
     synchronized void replied(long sentNanos) {
         boolean wasKnown = everHeard;
- everHeard = true;
+        everHeard = true;
         if (sentNanos - refusedNanos.orElse(sentNanos) > 0) {
             refusedNanos = OptionalLong.empty();
- returnedNanos = wasKnown ? OptionalLong.of(clock.nanoTime()) : returnedNanos;
- }
+            returnedNanos = wasKnown ? OptionalLong.of(clock.nanoTime()) : returnedNanos;
+        }
         heardNanos = clock.nanoTime();
         if (sentNanos - askedNanos.orElse(sentNanos) >= 0) {
             askedNanos = OptionalLong.empty();
@@ -385,7 +385,8 @@ public final class Peer {
             answeredOnQueryLane();
             boolean small = timings.get().areSparing();
             if (small) {
-                // There a probe waits with the requests. Making it a suspect for that would bring its twins down in turn.
+                // There a probe waits with the requests. Making it a suspect for that would bring its twins down in
+                // turn.
                 queue.record(Math.min(heardNanos - probedNanos, MOST_GAP_NANOS), heardNanos);
                 delay.record(heardNanos - probedNanos, heardNanos);
             }
