@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**It is partly fixed.** Three causes are mended, and 1,000 processes have not been run again.
+**It is partly fixed.** Three causes are mended, and 1,000 processes have not been run again. *Continued in [a simulation of 1,000](thousand-simulated.md), and for slow voters in [dead leaders](dead-leaders.md#slow-voters).*
 
 **How it showed.** [Twice](control-plane.md), 1,000 processes on 99 machines formed a cluster, and an index of 480 groups did not open. The second time, eleven groups had no leader after two minutes,
 each with a replica on a starved machine. Nor had [110 groups in one JVM](forming-a-cluster.md) opened after 100 s. So cuts and writes have run at 1,000 nodes only in simulation.

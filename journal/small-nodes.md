@@ -1,6 +1,6 @@
 # Many small nodes
 
-*The timings and the placement for small nodes were built in 2b570f3, and are not in the product yet. See [the merge](merging-the-engine.md).*
+*This is of 2b570f3. [A thousand small nodes, simulated](thousand-simulated.md) says what the product has of it.*
 
 ## The problem
 
