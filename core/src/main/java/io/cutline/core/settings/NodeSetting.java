@@ -34,7 +34,10 @@ public enum NodeSetting {
     SPILL_LEAVES_FREE(Kind.BYTES, "1gb", "A query fails rather than leave the shards less room on disk than this."),
     TASK_ROWS(Kind.count(1), "250000", "A build side of twice as many rows may be divided among nodes."),
     TREE_ABOVE(Kind.count(1), "48", "A scan of more groups than this, on more nodes than this, goes through relays."),
-    FAN_OUT(Kind.count(2), "24", "No node in a tree of relays divides its work into more parts than this."),
+    FAN_OUT(
+            Kind.count(2),
+            "24",
+            "No node in a tree of relays divides its work into more parts than this, or among small nodes than 8."),
     VIEW_MEMORY(Kind.BYTES, "16%", "What a node may keep for repeated queries. 0 turns views off."),
     VIEW_OWNERS(Kind.count(1), "3", "How many nodes keep the views over one large index. Each fetches its changes."),
     /**
