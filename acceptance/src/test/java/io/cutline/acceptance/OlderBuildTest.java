@@ -122,7 +122,7 @@ class OlderBuildTest {
         try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
             int seed = Integer.parseInt(cluster.node(0).sql().split(":")[1]) + 2;
             try (Program guest = start(node(older, dir.resolve("guest"), seed, seed + 4))) {
-                guest.awaitOutput("it speaks version 6 of the protocol, not 4");
+                guest.awaitOutput("it speaks version 7 of the protocol, not 4");
                 awaitLine(cluster.dir().resolve("n0.log"), "Refused node guest: it speaks version 4 of the protocol");
             }
         }
