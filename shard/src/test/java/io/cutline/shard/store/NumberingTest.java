@@ -417,6 +417,7 @@ class NumberingTest {
 
     @Test
     void anEpochThatBeginsInThePastKeepsItsRowsUntilItIsSorted() throws IOException {
+        copy.pass(100);
         apply(document("a", 1), document("b", 2), delete("a"));
         copy.pass(5);
         apply(new Write.Renumber(KEY, List.of(), 0, Optional.of(1L)));
