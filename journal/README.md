@@ -62,6 +62,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Fifty bytes a row](fifty-bytes.md)
 - [Lean segments](lean-segments.md)
 - [Keys in a useful order](key-order.md)
+- [Numbers for keys, on which replicas agree](join-index-numbers.md)
 
 ## Planning and joining
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * One replica of one shard. Replicas that apply the same log entries give the same results and the same numbers.
@@ -82,6 +83,24 @@ public interface Shard extends AutoCloseable {
 
         @Override
         void close();
+
+        /** @param release is run once, however often it is closed */
+        static CommitFiles of(List<String> names, Runnable release) {
+            AtomicBoolean closed = new AtomicBoolean();
+            return new CommitFiles() {
+                @Override
+                public List<String> names() {
+                    return names;
+                }
+
+                @Override
+                public void close() {
+                    if (closed.compareAndSet(false, true)) {
+                        release.run();
+                    }
+                }
+            };
+        }
     }
 
     /** Reads the last commit against its checksums. */

@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.lucene.store.Directory;
@@ -149,21 +148,10 @@ public final class EpochFiles {
             throw e;
         }
         pins++;
-        AtomicBoolean closed = new AtomicBoolean();
-        return new Shard.CommitFiles() {
-            @Override
-            public List<String> names() {
-                return names;
-            }
-
-            @Override
-            public void close() {
-                if (closed.compareAndSet(false, true)) {
-                    unpin();
-                    commit.close();
-                }
-            }
-        };
+        return Shard.CommitFiles.of(names, () -> {
+            unpin();
+            commit.close();
+        });
     }
 
     private synchronized void unpin() {

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.index.CorruptIndexException;
@@ -241,20 +240,7 @@ final class SegmentWriter implements Closeable {
     Shard.CommitFiles pin() throws IOException {
         IndexCommit commit = pins.snapshot();
         List<String> names = List.copyOf(commit.getFileNames());
-        AtomicBoolean closed = new AtomicBoolean();
-        return new Shard.CommitFiles() {
-            @Override
-            public List<String> names() {
-                return names;
-            }
-
-            @Override
-            public void close() {
-                if (closed.compareAndSet(false, true)) {
-                    unpin(commit);
-                }
-            }
-        };
+        return Shard.CommitFiles.of(names, () -> unpin(commit));
     }
 
     private void unpin(IndexCommit commit) {
