@@ -131,15 +131,11 @@ final class SelectTask extends NumbersTask {
     private Selection fetch(
             NumberScanner scanner, ShardReader reader, NumberSet set, boolean withNewer, MemoryAccount account) {
         Extent known = set.extent();
-        int[] numbers = set.numbers();
-        if (withNewer) {
-            int count = fragment.numberings()
-                    .extent(reader, known.name())
-                    .map(Extent::count)
-                    .orElse(0);
-            numbers = Ints.concat(numbers, IntStream.range(known.count(), count).toArray());
-        }
-        Optional<NumberScanner.Found> found = scanner.fetch(reader, known.name(), numbers, account);
+        Optional<Extent> seen = fragment.numberings().extent(reader, known);
+        int end = seen.filter(_ -> withNewer).orElse(known).count();
+        int[] numbers =
+                Ints.concat(set.numbers(), IntStream.range(known.count(), end).toArray());
+        Optional<NumberScanner.Found> found = seen.flatMap(_ -> scanner.fetch(reader, known.name(), numbers, account));
         if (found.isEmpty()) {
             return new Selection(new Batch(0, List.of()), List.of(), List.of(reader.shard()));
         }

@@ -6,10 +6,12 @@ import static io.cutline.exec.coordinator.Plans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.exec.Execution;
 import io.cutline.exec.task.ScanRequest;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import io.cutline.shard.ProjectionMode;
@@ -18,6 +20,9 @@ import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.JoinScanner;
 import io.cutline.shard.join.NumberSource;
+import io.cutline.shard.join.Origin;
+import io.cutline.shard.numbering.Extent;
+import io.cutline.shard.numbering.NumberSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -33,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins by numbers, in real join indices. Some suppliers share a key, one key has very many orders, and the coordinator has no shard. */
 @Timeout(120)
@@ -51,6 +57,7 @@ class IndexJoinTest {
 
     private TestCluster cluster;
     private volatile boolean declining;
+    private volatile List<NumberSet> lastSets = List.of();
 
     enum Mishap {
         WORKER_DIES,
@@ -195,7 +202,42 @@ class IndexJoinTest {
         }
     }
 
-    private final class Declining implements JoinIndices {
+    /** The join index has learnt other keys for the numbers that a shard lost, and that it has begun to give again. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void numbersThatWereLearntBeforeALossHideNoSupplier(int lostNumbers) throws IOException {
+        cluster = new TestCluster(
+                folder,
+                TestCluster.SETTINGS.with(KeyNumbering.ON),
+                ProjectionMode.ON,
+                (_, store) -> new Declining(store.joinIndices()) {
+                    @Override
+                    public Optional<List<NumberSet>> locate(Origin origin, Vector keys) {
+                        return Optional.of(Lists.map(lastSets, set -> noneAmong(lostNumbers, set.extent())));
+                    }
+                });
+        load("suppliers", SUPPLIERS, number -> SUPPLIERS + number);
+        load("orders", ORDERS, IndexJoinTest::keyOfOrder);
+        run(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS), 0);
+        cluster.write(
+                "suppliers",
+                IntStream.range(0, 100)
+                        .mapToObj(i -> cluster.put("suppliers", "new" + i, List.of("supplier-7.example", i)))
+                        .toList());
+
+        try (Execution execution =
+                cluster.start("n0", count(join(Kind.LEFT, scan("orders", 10), scan("suppliers", SUPPLIERS))))) {
+            assertThat(TestCluster.rows(execution)).containsExactly(List.of(1000L));
+            assertThat(String.join("\n", execution.analysis())).contains("went by its keys");
+        }
+    }
+
+    private static NumberSet noneAmong(int lostNumbers, Extent known) {
+        Extent stale = new Extent(known.name(), known.count() + lostNumbers, ~known.digest(), known.next());
+        return NumberSet.of(stale, new int[0], new int[0]);
+    }
+
+    private class Declining implements JoinIndices {
         private final JoinIndices real;
 
         Declining(JoinIndices real) {
@@ -204,6 +246,7 @@ class IndexJoinTest {
 
         @Override
         public JoinScanner scanner(UUID index, ScanSpec spec, List<IndexJoin> joins, MemoryAccount memory) {
+            lastSets = joins.getFirst().sets();
             JoinScanner scanner = real.scanner(index, spec, joins, memory);
             return (readers, from, to, account) ->
                     declining ? Optional.empty() : scanner.open(readers, from, to, account);

@@ -1,5 +1,7 @@
 package io.cutline.shard.numbering;
 
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
 import io.cutline.shard.Shard;
 import io.cutline.shard.numbering.Epochs.Epoch;
@@ -200,6 +202,15 @@ final class LocalEpoch {
                 }
             }));
         }
+    }
+
+    /** As {@link Numbering#confirms}, with all the shard's writes if need be. */
+    boolean confirms(Extent learnt) {
+        if (numbering().filter(known -> known.confirms(learnt)).isPresent()) {
+            return true;
+        }
+        CpuScheduler.keepingCore(() -> Effort.unstoppable(this::follow));
+        return numbering().filter(known -> known.confirms(learnt)).isPresent();
     }
 
     private void use(IOConsumer<Numbering> work) {

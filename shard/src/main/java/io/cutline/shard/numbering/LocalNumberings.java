@@ -166,8 +166,13 @@ public final class LocalNumberings implements Numberings {
     }
 
     @Override
-    public Optional<Extent> extent(ShardReader reader, NumberingName name) {
-        return open((PartsReader) reader, name).map(LocalNumberings::extentOf);
+    public Optional<Extent> extent(ShardReader reader, Extent learnt) {
+        PartsReader parts = (PartsReader) reader;
+        return Optional.ofNullable(shards.get(parts.source()))
+                .flatMap(shard -> shard.named(learnt.name()))
+                .filter(epoch -> epoch.confirms(learnt))
+                .flatMap(_ -> open(parts, learnt.name()))
+                .map(LocalNumberings::extentOf);
     }
 
     private static Extent extentOf(NumberedReader reader) {

@@ -266,6 +266,11 @@ final class Numbering {
         return tail.after(tail.writes());
     }
 
+    /** Whether it has all these numbers of its epoch, and they spell the same keys. */
+    synchronized boolean confirms(Extent extent) {
+        return tail.hasDigest(extent.count(), extent.digest());
+    }
+
     Spelling spell(int from, int to) throws IOException {
         Tail.Seen seen = newest();
         KeyList.Keys keys = keys(seen);

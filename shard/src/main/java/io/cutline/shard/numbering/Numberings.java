@@ -30,8 +30,8 @@ public interface Numberings {
     /** All the numbers that a reader sees, in the epoch that a scan would answer in. It asks for a numbering as a scan does. */
     Optional<Extent> extent(ShardReader reader, Column key);
 
-    /** The same, in a given epoch. */
-    Optional<Extent> extent(ShardReader reader, NumberingName name);
+    /** The same, in the epoch of what another node has learnt. Empty unless this replica has given all those numbers to the same keys. */
+    Optional<Extent> extent(ShardReader reader, Extent learnt);
 
     /** The keys from one number up to another. It stops at the newest number, and at about two megabytes. */
     Optional<Spelling> spell(Shard shard, NumberingName name, int from, int to);

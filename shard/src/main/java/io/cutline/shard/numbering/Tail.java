@@ -92,6 +92,10 @@ final class Tail {
         return keys[number - sorted];
     }
 
+    boolean hasDigest(int count, long digest) {
+        return count - sorted <= later && digests[count - sorted] == digest;
+    }
+
     void addDelete(int endedSlot) {
         add(endedSlot, NONE);
     }

@@ -263,7 +263,7 @@ public final class Projections implements AutoCloseable {
         return joined.values().stream()
                 .filter(demand -> demand.learner.origin().equals(origin))
                 .flatMap(demand -> demand.keeper.projection().stream())
-                .flatMap(kept -> kept.slabs().homes().locate(kept.ids().find(keys)).stream())
+                .flatMap(kept -> kept.slabs().homes().locate(() -> kept.ids().find(keys)).stream())
                 .findFirst();
     }
 

@@ -2,7 +2,6 @@ package io.cutline.shard.slab;
 
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -283,9 +283,28 @@ public final class Homes {
         return claims;
     }
 
-    /** As {@link io.cutline.shard.join.JoinIndices#locate}, for keys by their ids. */
-    public Optional<List<NumberSet>> locate(int[] ids) {
-        List<Extent> extents = new ArrayList<>();
+    /**
+     * As {@link io.cutline.shard.join.JoinIndices#locate}.
+     *
+     * @param lookUp gives the keys' ids. It is called after the extents are taken, since a key may get its id with its first number
+     */
+    public Optional<List<NumberSet>> locate(Supplier<int[]> lookUp) {
+        for (List<LearntNumbers> layout = layout(); !layout.contains(null); layout = layout()) {
+            List<Extent> extents =
+                    layout.stream().map(numbers -> numbers.known().extent()).toList();
+            Optional<List<LongStream.Builder>> found = listAll(lookUp.get(), layout);
+            if (found.isPresent()) {
+                return Optional.of(IntStream.range(0, shards)
+                        .mapToObj(shard ->
+                                setOf(extents.get(shard), found.get().get(shard).build()))
+                        .toList());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** By shard, each number of these keys above the key's first row. Empty if the slabs have come to another layout. */
+    private Optional<List<LongStream.Builder>> listAll(int[] ids, List<LearntNumbers> layout) {
         List<LongStream.Builder> found =
                 Stream.generate(LongStream::builder).limit(shards).toList();
         LongIntHashMap seen = new LongIntHashMap(ids.length);
@@ -294,21 +313,15 @@ public final class Homes {
                 .filter(row -> ids[row] != KeyIds.NONE && seen.putIfAbsent(ids[row], of(ids[row])))
                 .toArray();
         synchronized (this) {
-            for (int shard = 0; shard < shards; shard++) {
-                LearntNumbers numbers = numbering(shard);
-                if (numbers == null) {
-                    return Optional.empty();
-                }
-                extents.add(numbers.known().extent());
-                place(numbers);
+            if (!layout.equals(layout())) {
+                return Optional.empty();
             }
+            layout.forEach(this::place);
             for (int row : rows) {
                 list(ids[row], row, found);
             }
         }
-        return Optional.of(IntStream.range(0, shards)
-                .mapToObj(shard -> setOf(extents.get(shard), found.get(shard).build()))
-                .toList());
+        return Optional.of(found);
     }
 
     private void list(int id, int row, List<LongStream.Builder> byShard) {
