@@ -33,8 +33,13 @@ public final class LargestGroupsOperator extends Operator {
     }
 
     static Sink open(Step.LargestGroups step, Context context, Sink next) {
-        return new AggregationOperator(
-                step.sums(), context, new LargestGroupsOperator(step, SharedKeys.NONE, context, next));
+        var largest = new LargestGroupsOperator(step, SharedKeys.NONE, context, next);
+        return largest.openSums(context, largest);
+    }
+
+    /** Turns rows into states for this. The same step opened by a {@link Context} might give a group in pieces, which bound nothing. */
+    public Sink openSums(Context context, Sink states) {
+        return new AggregationOperator(step.sums(), context, states);
     }
 
     @Override

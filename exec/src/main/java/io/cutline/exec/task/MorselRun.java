@@ -9,7 +9,6 @@ import io.cutline.exec.operator.LargestGroupsOperator;
 import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.SharedKeys;
 import io.cutline.exec.operator.Sink;
-import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.join.Morsels;
 import java.time.Duration;
@@ -36,7 +35,7 @@ final class MorselRun {
     private final List<Step> steps;
     private final RowCollector output;
     /** Present if the fragment ends in bounds on sums. Those are tightest if one operator sees the sums of all morsels. */
-    private final Optional<Sink> largest;
+    private final Optional<LargestGroupsOperator> largest;
 
     private final AtomicInteger next = new AtomicInteger();
     private final LongAdder visited = new LongAdder();
@@ -57,7 +56,7 @@ final class MorselRun {
         int at = Iterables.indexOf(all, Step.LargestGroups.class::isInstance);
         if (at >= 0) {
             var groups = (Step.LargestGroups) all.get(at);
-            steps = Lists.concat(all.subList(0, at), List.of(groups.sums()));
+            steps = all.subList(0, at);
             Sink rest = context.open(all.subList(at + 1, all.size()), output);
             largest = Optional.of(new LargestGroupsOperator(groups, new SharedKeys(morsels.repeats()), context, rest));
         } else {
@@ -110,7 +109,13 @@ final class MorselRun {
     private Feed newFeed() {
         Context own = context.part();
         long mostBytes = largest.isPresent() ? Long.MAX_VALUE : pageBytes;
-        return new Feed(fragment, own, reading.part(), mostBytes, out -> own.open(steps, out));
+        return new Feed(
+                fragment,
+                own,
+                reading.part(),
+                mostBytes,
+                out -> own.open(
+                        steps, largest.map(bounds -> bounds.openSums(own, out)).orElse(out)));
     }
 
     private synchronized void addSums(List<Batch> sums) {
@@ -132,8 +137,9 @@ final class MorselRun {
 
     /** The result, unless it has overflowed. The threads' results are merged, so that less travels. */
     List<Batch> finish() {
-        Sink merge = largest.orElseGet(
-                () -> context.open(feeds.size() > 1 ? fragment.fragment().merge() : List.of(), output));
+        Sink merge = largest.map(Sink.class::cast)
+                .orElseGet(() ->
+                        context.open(feeds.size() > 1 ? fragment.fragment().merge() : List.of(), output));
         boolean more = true;
         for (Feed feed : feeds) {
             for (Batch rows : feed.finish()) {

@@ -1,0 +1,82 @@
+package io.cutline.exec.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.wire.Codec;
+import io.cutline.exec.operator.Context;
+import io.cutline.plan.physical.Step;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.join.Morsels;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class MorselRunTest {
+    private static final long LEADER = 1;
+    private static final int ROWS_OF_LEADER = 500;
+
+    /** Groups so many, small and far apart make an ordinary partial aggregation give up, and hand on each row as a group. */
+    @Test
+    void aKeyIsBoundedByAllItsRowsThoughGroupingHasNotPaid() {
+        var count = new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, -1);
+        var sums = new Step.Aggregate(Step.Aggregate.Phase.PARTIAL, List.of(Type.INTEGER), List.of(0), List.of(count));
+        var fragment = new Fragment(
+                Fragment.Goal.ROWS,
+                new Fragment.Target(new UUID(1, 1), 0, 1, 1000),
+                new ScanSpec(List.of(Column.ID), Expr.TRUE, List.of(), List.of(0)),
+                List.of(new Step.LargestGroups(sums, 3, false, Integer.MAX_VALUE, true)));
+        try (Memory memory = Memory.ofNode(1L << 30)) {
+            var open = new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment), memory.part(), null);
+            var context = new Context(memory.part(), () -> {}, _ -> null, Optional.empty());
+            var run = new MorselRun(open, new LeaderLast(), context, memory.part(), 8 << 20);
+
+            run.scanOn(1);
+
+            Batch bounds = run.finish().getFirst();
+            assertThat(bounds.column(0).get(0)).isEqualTo(LEADER);
+            assertThat(bounds.column(2).get(0)).as("beyond the others' 1").isEqualTo(ROWS_OF_LEADER - 1.0);
+        }
+    }
+
+    private static final class LeaderLast implements Morsels {
+        @Override
+        public int count() {
+            return 1;
+        }
+
+        @Override
+        public long scan(int morsel, Optional<SortKey> first, Scanner.Rows sink) {
+            long[] places = LongStream.concat(
+                            LongStream.range(0, 100_000).map(key -> 100 * key),
+                            LongStream.generate(() -> LEADER).limit(ROWS_OF_LEADER))
+                    .toArray();
+            sink.accept(new Batch(places.length, List.of(new LongVector(Type.INTEGER, places, null))));
+            return places.length;
+        }
+
+        @Override
+        public Vector spell(int[] places) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Repeats repeats() {
+            return new Repeats(new int[0], new int[0]);
+        }
+
+        @Override
+        public void close() {}
+    }
+}
