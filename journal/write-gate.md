@@ -24,7 +24,7 @@ Each is one run on four busy cores. `GroupCopyTest` and `WideShareTest` have the
 | | |
 | --- | --- |
 | `Turns`, and `WideShare` on followers | A follower that catches up, or a node that replays its log, has writes that no gate can take back, and its heap may be smaller than the leader's. |
-| `WritePace` | The same holds for the pace of flushes. At the gate it would need each follower to report its memtables, and would then be the same pause in another place. |
+| `WritePace` | The same holds for the pace of flushes. At the gate it would need each follower to report its memtables, and would then be the same pause in another place. With it switched off, the flood below was served at 80% and stalled for 12.3 s. |
 | `WriteWindow`, `WaitingRoom`, `BulkRoom` | They refuse on the node that took the bulk. [A leader's refusal comes too late](write-floods.md): the bulk has been parsed and sent, and its other parts are applied. |
 | `Lobby`, `Budget` | They bound connections and bodies, before anybody knows that a request is a write. |
 | `Proposals`, `ApplyBacklog` | They bound Raft's queues, for the metadata too. |

@@ -100,7 +100,7 @@ public final class Worker implements AutoCloseable {
         return start(request, true);
     }
 
-    private CompletableFuture<ScanReply> start(ScanRequest request, boolean staysHere) {
+    CompletableFuture<ScanReply> start(ScanRequest request, boolean staysHere) {
         CompletableFuture<ScanReply> reply = new CompletableFuture<>();
         long arrivedNanos = System.nanoTime();
         Memory queued = accounts.get();
