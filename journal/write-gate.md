@@ -37,6 +37,9 @@ The two thirds were measured against the rate of the first 14 s, before flushes 
 | --- | ---: | ---: | ---: | ---: |
 | four, busy | 42,800 | 95% | 0.8 s | 60 s |
 | five, quiet | 80,000 | 100% | 0.2 s | 150 s |
+| four, of a machine whose load average rose from 185 to 234 | 56,400 | **80%** | 0.3 s | 30 s |
+
+The last run misses the aim of 90%. Refusals and the client take from the same cores, and the machine may have slowed between the two phases. We did not tell those apart.
 
 `flood_stalls_on_flushes.py`, which is unchanged, passed in its one run. No throttle was tuned for this. Less is paid after the acknowledgement, since [checkpoints are rarer](checkpoints.md)
 and dead rows are not flushed. We did not run the new script on the old build, nor for ten minutes.
