@@ -49,6 +49,9 @@ class TakeoverTest {
             group.leader("a");
             group.assertWhole();
             group.slowDown(RecoveryElection.REPORT, Duration.ofMinutes(1));
+            // Without each other's opinions, the followers cannot find it lagging.
+            Rpc<?, ?> ping = Rpc.of("peer.ping", Rpc.Lane.CONTROL, Rpc.Empty.class, Rpc.Empty.class);
+            List.of("b", "c").forEach(follower -> group.failCalls(follower, ping));
             group.stop("a");
             eventually().until(() -> group.tryWrite(0));
         }

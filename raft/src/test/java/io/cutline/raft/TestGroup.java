@@ -90,7 +90,8 @@ final class TestGroup implements AutoCloseable {
         /** A cut link loses requests one way and replies the other, in silence. */
         @Override
         public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-            if (rpc.equals(failingCalls.get(self()))) {
+            Rpc<?, ?> failing = failingCalls.get(self());
+ if (failing != null && failing.name().equals(rpc.name())) {
                 return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("the test fails ", rpc.name()));
             }
             if (request instanceof Calls.Append append) {

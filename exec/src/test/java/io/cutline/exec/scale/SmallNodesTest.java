@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The stand-in's targets, on as many machines as a test has time for. {@link StandIn} runs the whole. */
@@ -17,8 +18,10 @@ class SmallNodesTest {
     @TempDir
     Path folder;
 
-    @Test
-    void hundredsOfNodesThatStartTogetherAllJoin() {
+    /** It takes half a minute. */
+ @Test
+ @EnabledIfSystemProperty(named = "cutline.crowd", matches = "true")
+ void hundredsOfNodesThatStartTogetherAllJoin() {
         SmallCluster cluster = new SmallCluster(1, new SmallCluster.Shape(800, 40, 480, 1, Branching.DEFAULT), folder);
         assertThat(cluster.form(false)).isLessThan(Duration.ofSeconds(15));
     }
