@@ -91,7 +91,7 @@ final class TestGroup implements AutoCloseable {
         @Override
         public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
             Rpc<?, ?> failing = failingCalls.get(self());
- if (failing != null && failing.name().equals(rpc.name())) {
+            if (failing != null && failing.name().equals(rpc.name())) {
                 return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("the test fails ", rpc.name()));
             }
             if (request instanceof Calls.Append append) {

@@ -19,9 +19,9 @@ class SmallNodesTest {
     Path folder;
 
     /** It takes half a minute. */
- @Test
- @EnabledIfSystemProperty(named = "cutline.crowd", matches = "true")
- void hundredsOfNodesThatStartTogetherAllJoin() {
+    @Test
+    @EnabledIfSystemProperty(named = "cutline.crowd", matches = "true")
+    void hundredsOfNodesThatStartTogetherAllJoin() {
         SmallCluster cluster = new SmallCluster(1, new SmallCluster.Shape(800, 40, 480, 1, Branching.DEFAULT), folder);
         assertThat(cluster.form(false)).isLessThan(Duration.ofSeconds(15));
     }
