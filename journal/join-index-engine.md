@@ -32,3 +32,13 @@ Full joins, computed and composite keys, and outer or anti joins that keep the l
 - A node ran two tasks of divided joins at a time, and a coordinator divided two joins at a time. Both limits apply only while half of the memory for queries is in use.
 - One task that spread over all cores made heavy work wait for a slice, which narrowed the long window on a node that was half idle. That wait counts only once no core has run dry for 40 ms.
 - Each form of keys pays for its bytes times the workers, so `latest` does not broadcast a Bloom filter of megabytes. Its sifted try goes by numbers.
+
+## Wrong answers that a review found
+
+Thousands of random joins against DuckDB, under writes and faults, found none of these. Each needs a million keys or a narrow race, and was found by reading.
+
+- **The top groups lost their leader.** A worker's last partial aggregation stops grouping after 65,536 groups that are nearly all of one row and lie far apart. A morsel's sums were opened as such a step, so a later
+  key came as many small groups and got no bound. With 1.3 million suppliers, a key of 3,000 orders of 1 lost to one order of 1,019. `LargestGroupsOperator` opens its sums itself.
+- **A located scan could miss rows** in three ways. The keys' ids were looked up before the extents were taken, so a number learnt in between lay in the extent and not in the set. An epoch that became ready
+  between two calls of a fetch lost its newer numbers. And nobody compared the extent's digest, so numbers from before a loss of writes were trusted. The origin confirms the extent first. A replica that lags behind
+  the one that the join index learnt from cannot, and declines. How often that costs a second request has not been measured.
