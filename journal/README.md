@@ -58,7 +58,9 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Two stores made one](two-stores-made-one.md)
 - [What a light join costs](join-cpu.md). *Partly reversed: its projections were replaced in [node-projection](node-projection.md).*
 - [Ten times the data, and shards of real size](real-size.md). *Partly reversed: its projections and dictionaries were replaced in [node-projection](node-projection.md).*
-- [One projection for all of a node's shards](node-projection.md)
+- [One projection for all of a node's shards](node-projection.md). *Partly reversed: its layout was replaced in [join-index-layout](join-index-layout.md).*
+- [The join index on a worker: slabs](join-index-layout.md)
+- [Saving join indices](join-index-files.md)
 - [Fifty bytes a row](fifty-bytes.md)
 - [Lean segments](lean-segments.md)
 - [Keys in a useful order](key-order.md)

@@ -68,7 +68,7 @@ public interface Scanner {
         NONE,
         /** The same, at many times the cost that it will have once this node has built a projection. Another replica may have one. */
         NONE_YET,
-        /** Each key is looked up once for a replication group, or for several. */
+        /** Each key is looked up once for a replication group, which has all the node's shards. */
         GROUP,
         /** Each key is looked up once among the rows of all the node's shards, whichever are read. */
         NODE

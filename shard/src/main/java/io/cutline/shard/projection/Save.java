@@ -94,7 +94,11 @@ final class Save implements AutoCloseable {
         int[] numbers = shards.stream()
                 .mapToInt(each -> each.shard().settings().shard())
                 .toArray();
-        byte[] contents = Codec.of(SavedIndex.class)
+        if (Arrays.stream(numbers).distinct().count() < numbers.length) {
+// Two copies of a shard are open, as while one is salvaged, and the files could not say whose rows they have.
+throw new CancellationException();
+}
+byte[] contents = Codec.of(SavedIndex.class)
                 .encode(new SavedIndex(mark, numbers, writeDictionaries(learners), learnt, joins));
         List<ShardFolder> marked = images.isEmpty() ? List.of() : shards;
         for (ShardFolder shard : marked) {

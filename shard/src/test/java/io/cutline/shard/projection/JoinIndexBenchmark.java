@@ -468,7 +468,7 @@ final class JoinIndexBenchmark {
         for (long due = start;
                 due - start < 10e9 || !beside.isDone();
                 due += (long) (random.nextExponential() * 1e9 / joinsPerSecond)) {
-            Kind kind = Kind.values()[MadeUpData.draw(shares, random.nextDouble())];
+            Kind kind = List.of(Kind.values()).get(MadeUpData.draw(shares, random.nextDouble()));
             Request request =
                     byKind.get(kind).get(random.nextInt(byKind.get(kind).size()));
             long planned = due;
