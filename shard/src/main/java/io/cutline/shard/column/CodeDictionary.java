@@ -107,8 +107,7 @@ public final class CodeDictionary {
             return present;
         }
         if (number == codes.length) {
-            // Its arrays double, and what its users keep for each code takes half as much again.
-            if (!hasRoomFor.test(3 * bytes())) {
+            if (!hasRoomFor(1)) {
                 return NONE;
             }
             grow();
@@ -117,6 +116,11 @@ public final class CodeDictionary {
         Hashing.insert(table, code, number);
         size = number + 1;
         return number;
+    }
+
+    /** When it is full its arrays double, and what its users keep for each code takes half as much again. */
+    public boolean hasRoomFor(int more) {
+        return size + more <= codes.length || hasRoomFor.test(3 * bytes());
     }
 
     public long bytes() {

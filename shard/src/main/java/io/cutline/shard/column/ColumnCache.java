@@ -11,12 +11,14 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Keeps a node's column arrays, postings and dictionaries within what the memory pool allows. Its time is counted in ticks of about a second. */
@@ -24,6 +26,10 @@ public final class ColumnCache {
     private static final int TICKS_BETWEEN_SWEEPS = 60;
     private static final int TICKS_UNTIL_IDLE = 3600;
     private static final int TICKS_VACATED = 600;
+
+    /** Less than one part in this many of the dictionaries' room is next to nothing. */
+    private static final int SHORT_SHARE = 256;
+
     private static final int SMALL_DICTIONARY = 1024;
 
     /** Until columns take more than one part in this many of the budget, even those that small projections replace are kept, to fall back on. */
@@ -211,12 +217,53 @@ public final class ColumnCache {
         }
     }
 
+    /** Whether dictionaries have all but run out of room. It first gives those of join indices' keys their precedence. */
+    public boolean areDictionariesShort() {
+        entitleDictionaries();
+        return dictionaryRoomBytes.get() < dictionaryBudgetBytes / SHORT_SHARE;
+    }
+
+    /** They share all but an eighth of the room, whatever other dictionaries hold. */
+    private void entitleDictionaries() {
+        Map<Boolean, List<Dictionary>> learnt = fields.values().stream()
+                .filter(field -> field.dictionary() != null)
+                .collect(Collectors.partitioningBy(
+                        field -> field.keysLearntSince(tick() - TICKS_BETWEEN_SWEEPS) > 0,
+                        Collectors.mapping(SharedField::dictionary, Collectors.toList())));
+        long left = dictionaryBudgetBytes / 8 * 7
+                - learnt.get(true).stream().mapToLong(Dictionary::bytes).sum();
+        learnt.get(true).forEach(dictionary -> dictionary.entitleTo(dictionary.bytes() + left));
+        learnt.get(false).forEach(dictionary -> dictionary.entitleTo(0));
+    }
+
+    /** Starts afresh the one of some fields whose dictionary is largest, and gives it. Empty if all theirs are small. */
+    public Optional<SharedField> replaceLargestDictionary(Predicate<SharedField> mayGo) {
+        Optional<SharedField> largest = fields.values().stream()
+                .filter(field ->
+                        field.dictionary() != null && field.dictionary().bytes() > dictionaryBudgetBytes / SHORT_SHARE)
+                .filter(mayGo)
+                .max(Comparator.comparingLong(field -> field.dictionary().bytes()));
+        largest.ifPresent(this::replaceDictionary);
+        return largest;
+    }
+
+    /** Drops the arrays that no scan has used since a tick, and forgets the fields that none has asked for. */
+    public void dropUnusedSince(long since) {
+        fields.forEach((name, field) -> {
+            if (field.askedAtTick() < since) {
+                forget(name, field);
+            }
+        });
+        List.copyOf(columns).forEach(column -> column.shedUnusedSince(since));
+    }
+
     /** Lets a second pass. */
     public void advance() {
         long now = tick.incrementAndGet();
         offHeapCache.giveWay(now - vacatedAtTick < TICKS_VACATED);
 
         boolean sweeps = now % TICKS_BETWEEN_SWEEPS == 0;
+        entitleDictionaries();
         boolean hasRoom = hasRoomToSpeculate(0);
         fields.forEach((name, field) -> {
             if (field.isSpeculative() && (!hasRoom || (sweeps && isScanned(name.index())))) {

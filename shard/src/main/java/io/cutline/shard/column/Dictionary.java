@@ -34,8 +34,6 @@ public final class Dictionary implements TextDictionary {
     private static final int BYTES_PER_STRING = 40;
     /** It stops at this many times the room that is left, so that one field of unique values cannot starve the rest. */
     private static final int MAX_SHARE = 8;
-    /** Other nodes' values stop entering sooner, so that they leave room for this node's own. */
-    private static final int MAX_FOREIGN_SHARE = 3;
 
     /** Stands for it, without holding it. */
     public final Object identity = new Object();
@@ -51,16 +49,20 @@ public final class Dictionary implements TextDictionary {
     private volatile int longest;
     private long bytes;
     private boolean retired;
+    private volatile long entitledBytes;
 
     /** @param roomBytes what all the node's dictionaries may still take */
     Dictionary(AtomicLong roomBytes) {
         this.roomBytes = roomBytes;
     }
 
-    /** Whether it takes values that only another node has. */
-    public synchronized boolean hasRoomForForeign(int count) {
-        long more = (long) count * (BYTES_PER_ENTRY + Integer.BYTES + longest);
-        return !retired && bytes + more < MAX_FOREIGN_SHARE * (roomBytes.get() - more);
+    /** A join index needs all its keys. So their dictionary may take this much whatever the others hold, which must then give way. */
+    void entitleTo(long mostBytes) {
+        entitledBytes = mostBytes;
+    }
+
+    synchronized long bytes() {
+        return bytes;
     }
 
     private synchronized void charge(long more) {
@@ -228,7 +230,10 @@ public final class Dictionary implements TextDictionary {
     private synchronized int add(BytesRef value) {
         int hash = seededHash(value);
         int present = probe(table, size, hash, code -> values.equals(code, value));
-        if (present != NONE || retired || size == MOST_VALUES || bytes >= MAX_SHARE * roomBytes.get()) {
+        if (present != NONE
+                || retired
+                || size == MOST_VALUES
+                || bytes >= Math.max(entitledBytes, MAX_SHARE * roomBytes.get())) {
             return present;
         }
         int code = size;

@@ -80,6 +80,11 @@ public final class SharedField {
         askedAt(tick);
     }
 
+    /** Says that they still do, or are about to. */
+    public void stillLearntAt(long tick) {
+        learntAt(tick, Math.max(1, learntKeys));
+    }
+
     long keysLearntSince(long tick) {
         return learntAtTick >= tick ? learntKeys : 0;
     }

@@ -12,11 +12,15 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Decides when one replica wants a new epoch for one key of its shard. Only scans lead to one, so an index that is not joined pays nothing. */
 final class Renewal {
-    /** A first numbering waits for enough scans to repay it, and to show which order suits them: a few, and more by its size. */
+    /** A first numbering waits for enough scans to repay it, and to show which order suits them. */
     private static final int LEAST_SCANS = 3;
 
     private static final int ROWS_PER_SCAN = 65_536;
-    private static final int MOST_SCANS = 16;
+
+    /** From so many rows on, one join by keys costs more than the numbers do. */
+    private static final int MANY_ROWS = 4 * ROWS_PER_SCAN;
+
+    private static final int SCANS_OF_LARGE = 2;
 
     /** An order is renewed after writes to between this share of the rows and half as much again, which differs among shards. */
     private static final double LEAST_DRIFT = 0.04;
@@ -123,7 +127,7 @@ final class Renewal {
     }
 
     private long scansToRepay() {
-        return LEAST_SCANS + Math.min(MOST_SCANS, shard.shard().count() / ROWS_PER_SCAN);
+        return shard.shard().count() >= MANY_ROWS ? SCANS_OF_LARGE : LEAST_SCANS;
     }
 
     /** Shards that were numbered together drift apart a little more with each epoch. */

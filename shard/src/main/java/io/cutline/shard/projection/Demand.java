@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
@@ -42,6 +43,12 @@ final class Demand {
 
     /** Beyond this many, each scan without a projection costs more with the size too. */
     private static final int MOST_SCANS = 128;
+
+    /** It also waits a tick for so many rows. Its scans may be joins whose origin is being numbered, and a build takes as long. */
+    private static final int ROWS_PER_TICK = 1 << 21;
+
+    private static final int SCANS_OF_TAKEOVER = 200;
+    private static final int TICKS_OF_TAKEOVER = 20;
 
     /** A scan is worth sending elsewhere if it costs one cache miss for this many of {@link Workshop#manyRows}. */
     private static final int MANY_ROWS_PER_MISS = 16;
@@ -90,6 +97,10 @@ final class Demand {
     private final AtomicInteger drops = new AtomicInteger();
 
     private long chargedBytes;
+    private final AtomicLong served = new AtomicLong();
+    private final long firstAskedAtTick;
+    private long takeoverTick;
+    private boolean tookOver;
 
     Demand(Workshop workshop, UUID index, SharedField key, Learner learner, Semaphore builder, BooleanSupplier evict) {
         this.workshop = workshop;
@@ -100,6 +111,7 @@ final class Demand {
         wanted = new WantedColumns(workshop.cache());
         keeper = new Keeper(workshop, index, key, wanted, learner, evict);
         followedAtNanos = workshop.nanoTime().getAsLong();
+        firstAskedAtTick = workshop.tick();
         askedAtTick = workshop.tick();
         large = Workshop.rowsOf(workshop.shardsOf(index, key)) >= workshop.manyRows();
     }
@@ -108,6 +120,36 @@ final class Demand {
         askedAtTick = workshop.tick();
         wanted.ask(need.fields(), need.filtered(), links);
         scansSinceBuild.addAndGet(scans);
+    }
+
+    boolean isLarge() {
+        return large;
+    }
+
+    /** Whether it is a join index that is yet to be built, and nothing is known to stand in its way. */
+    boolean isPending() {
+        return keeper.projection().isEmpty() && !keeper.isResting() && !learner.isFull();
+    }
+
+    boolean reads(SharedField field) {
+        return key.equals(field) || wanted.fields().contains(field);
+    }
+
+    /**
+     * The tick from which a large projection has served so many scans that what none of them has used is unlikely to be used again. It is
+     * given once. For the thread that maintains.
+     */
+    OptionalLong takeTickOfTakeover() {
+        if (served.get() < SCANS_OF_TAKEOVER / 2) {
+            takeoverTick = workshop.tick();
+        } else if (large
+                && !tookOver
+                && served.get() >= SCANS_OF_TAKEOVER
+                && workshop.tick() - takeoverTick >= TICKS_OF_TAKEOVER) {
+            tookOver = true;
+            return OptionalLong.of(takeoverTick);
+        }
+        return OptionalLong.empty();
     }
 
     long idleTicks() {
@@ -143,6 +185,7 @@ final class Demand {
         followAhead();
         Optional<ProjectedRows> found = keeper.projection().flatMap(kept -> kept.read(readers, fields, search));
         if (found.isPresent() && large) {
+            served.incrementAndGet();
             key.servedAt(workshop.tick());
             fields.forEach(field -> field.servedAt(workshop.tick()));
         }
@@ -312,6 +355,7 @@ final class Demand {
     private boolean isWorthBuilding(long rows) {
         return learner == null
                 ? scansSinceBuild.get() >= LEAST_SCANS + Math.min(MOST_SCANS, rows / ROWS_PER_SCAN)
+                        && askedAtTick - firstAskedAtTick >= rows / ROWS_PER_TICK
                 : (scansSinceBuild.get() > 0 || keeper.projection().isPresent())
                         && !learner.isStarting()
                         && !learner.isFull();

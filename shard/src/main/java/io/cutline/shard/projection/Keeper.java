@@ -26,6 +26,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Builds one projection, and keeps its slabs fit: with the node's shards and the wanted columns, in the origin's current epochs, and
@@ -164,10 +165,10 @@ final class Keeper {
         } catch (CancellationException _) {
             return;
         } catch (NoRoomException _) {
-            LOG.debug("There is no room for a projection by {}", key.column());
             if (wasDropped(before) || evict.getAsBoolean()) {
                 return;
             }
+            warn("has no room for its step " + step);
         } catch (RuntimeException e) {
             if (wasDropped(before)) {
                 return;
@@ -175,6 +176,18 @@ final class Keeper {
             LOG.warn("Could not build a projection by {}", key.column(), e);
         }
         rest(step, TICKS_AFTER_FAILURE * (1 + (workshop.tick() - startTick) / 4));
+    }
+
+    private void warn(String what) {
+        LOG.atLevel(learner == null ? Level.DEBUG : Level.WARN)
+                .log(
+                        "A projection by {} {}. It takes {} MB, all take {} of the {} MB that they may, and {} MB of heap can be lent to sort a slab",
+                        key.column().name(),
+                        what,
+                        offHeapBytes() >> 20,
+                        workshop.pool().usedBytes() >> 20,
+                        workshop.pool().allowanceBytes() >> 20,
+                        workshop.cache().lendableBytes() >> 20);
     }
 
     private boolean wasDropped(Projection before) {
@@ -249,7 +262,9 @@ final class Keeper {
             }
             if (!wanted.forgetIdle(Demand.TICKS_UNTIL_IDLE) && !evict.getAsBoolean()) {
                 // The widest goes first, and the rest are tried again.
-                wanted.refuse(Collections.max(added, Comparator.comparing(Stored::isText)));
+                Stored widest = Collections.max(added, Comparator.comparing(Stored::isText));
+                warn("has no room for the column " + widest.field().column().name());
+                wanted.refuse(widest);
             }
         }
     }
@@ -260,9 +275,14 @@ final class Keeper {
         shards.stream()
                 .map(into::memberOf)
                 .filter(Objects::nonNull)
-                .forEach(member -> columns.stream()
-                        .filter(column -> !member.columns().contains(column))
-                        .forEach(wanted::noteLost));
+                .flatMap(member ->
+                        columns.stream().filter(column -> !member.columns().contains(column)))
+                .distinct()
+                .forEach(lost -> {
+                    warn("cannot hold " + (lost.isText() ? "the wide text of " : "the dictionary of ")
+                            + lost.field().column().name());
+                    wanted.noteLost(lost);
+                });
     }
 
     private static long bytesOf(List<Stored> columns) {

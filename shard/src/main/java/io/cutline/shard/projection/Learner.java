@@ -24,8 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,7 +80,8 @@ public final class Learner {
     private final SharedField field;
     private final KeyIds ids;
     private final Supplier<NumberSource> source;
-    private final LongSupplier tick;
+    private final Workshop workshop;
+    private final Consumer<Learner> makeRoom;
     private final List<List<Lesson>> byShard;
 
     /** Ends with the questions that are being asked, or are about to be. Null while there are none. */
@@ -92,16 +93,24 @@ public final class Learner {
     private boolean full;
     private long fullAtTick;
 
-    Learner(Origin origin, SharedField field, KeyIds ids, Supplier<NumberSource> source, LongSupplier tick) {
+    Learner(
+            Origin origin,
+            SharedField field,
+            KeyIds ids,
+            Supplier<NumberSource> source,
+            Workshop workshop,
+            Consumer<Learner> makeRoom) {
         this.origin = origin;
         this.field = field;
         this.ids = ids;
         this.source = source;
-        this.tick = tick;
+        this.workshop = workshop;
+        this.makeRoom = makeRoom;
+        field.stillLearntAt(workshop.tick());
         byShard = Stream.<List<Lesson>>generate(ArrayList::new)
                 .limit(origin.shards())
                 .toList();
-        usedAtTick = tick.getAsLong();
+        usedAtTick = workshop.tick();
     }
 
     Origin origin() {
@@ -118,7 +127,10 @@ public final class Learner {
 
     /** Sets about learning these numbers, and those of the epochs that are to follow. */
     public synchronized List<LearntNumbers> notice(List<Extent> extents) {
-        usedAtTick = tick.getAsLong();
+        usedAtTick = workshop.tick();
+        if (!full) {
+            field.stillLearntAt(usedAtTick);
+        }
         List<LearntNumbers> learnt = new ArrayList<>(extents.size());
         for (Extent extent : extents) {
             Lesson lesson = want(extent.name(), extent.count());
@@ -234,6 +246,7 @@ public final class Learner {
                 questions.stream().collect(Collectors.partitioningBy(question -> question.previous() == null));
         ask(spelled.get(true), source.get()::spell, (question, answer) -> {
             if (answer.isPresent() && answer.get().lengths().length > 0) {
+                makeRoom.accept(this);
                 question.lesson().numbers.add(answer.get(), ids);
             } else {
                 giveUp(List.of(question), false);
@@ -276,8 +289,17 @@ public final class Learner {
     /** The next join that needs them has them asked for again, unless there is no room. */
     private synchronized void giveUp(List<Question> questions, boolean noRoom) {
         questions.forEach(question -> question.lesson().wanted = 0);
+        if (noRoom) {
+            LOG.warn(
+                    "Joins of {} with {} go by their keys, for lack of heap: dictionaries take {} MB, and all columns {} of {} MB",
+                    field.column().name(),
+                    origin.key().name(),
+                    workshop.cache().dictionaryBytes() >> 20,
+                    workshop.cache().bytes() >> 20,
+                    workshop.cache().budgetBytes() >> 20);
+        }
         full |= noRoom;
-        fullAtTick = tick.getAsLong();
+        fullAtTick = workshop.tick();
     }
 
     /** Takes numbers that were saved. */
@@ -379,10 +401,10 @@ public final class Learner {
         for (List<Lesson> lessons : byShard) {
             Lesson kept = current(lessons).orElse(null);
             lessons.removeIf(
-                    lesson -> !lesson.equals(kept) && tick.getAsLong() - lesson.askedAtTick > TICKS_UNTIL_FORGOTTEN);
+                    lesson -> !lesson.equals(kept) && workshop.tick() - lesson.askedAtTick > TICKS_UNTIL_FORGOTTEN);
         }
-        return (needed || tick.getAsLong() - usedAtTick <= TICKS_IN_USE)
-                && !(full && tick.getAsLong() - fullAtTick > Demand.TICKS_UNTIL_IDLE)
+        return (needed || workshop.tick() - usedAtTick <= TICKS_IN_USE)
+                && !(full && workshop.tick() - fullAtTick > Demand.TICKS_UNTIL_IDLE)
                 && Objects.equals(ids.dictionary(), field.dictionary());
     }
 

@@ -21,7 +21,6 @@ import io.cutline.shard.slab.LearntNumbers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,9 +43,6 @@ import java.util.stream.Stream;
 public final class Projections implements AutoCloseable {
     private static final int MOST_KEYS = 1024;
 
-    /** A projection that takes less than one part in this many of the pool is not worth dropping for its room. */
-    private static final int EVICTED_SHARE = 32;
-
     /**
      * Where builds run.
      *
@@ -59,6 +55,7 @@ public final class Projections implements AutoCloseable {
     private record Joint(SharedField field, Origin origin) {}
 
     private final Workshop workshop;
+    private final Precedence precedence;
     private final Map<SharedField, Demand> plain = new ConcurrentHashMap<>();
     private final Map<Joint, Demand> joined = new ConcurrentHashMap<>();
     private final Map<Joint, Learner> learners = new ConcurrentHashMap<>();
@@ -81,6 +78,7 @@ public final class Projections implements AutoCloseable {
             Builders builders,
             LongSupplier nanoTime) {
         workshop = new Workshop(mode, manyRows, cache, pool, shards, helper, builders, nanoTime);
+        precedence = new Precedence(workshop, plain.values(), joined.values(), learners.values());
     }
 
     public ProjectionMode mode() {
@@ -124,7 +122,8 @@ public final class Projections implements AutoCloseable {
             if (own == null && plain.size() < MOST_KEYS && !closed) {
                 own = plain.computeIfAbsent(
                         need.key(),
-                        key -> new Demand(workshop, indexOf(readers), key, null, plainBuilder, () -> evict(false)));
+                        key -> new Demand(
+                                workshop, indexOf(readers), key, null, plainBuilder, () -> precedence.evict(false)));
             }
         }
         return Optional.ofNullable(own);
@@ -133,9 +132,7 @@ public final class Projections implements AutoCloseable {
     /** One that has been built, or that nothing is known to stand in the way of. */
     private Optional<Demand> joinIndexBy(SharedField key) {
         for (Demand demand : joined.values()) {
-            if (demand.key.equals(key)
-                    && (demand.keeper.projection().isPresent()
-                            || !(demand.keeper.isResting() || demand.learner.isFull()))) {
+            if (demand.key.equals(key) && (demand.keeper.projection().isPresent() || demand.isPending())) {
                 return Optional.of(demand);
             }
         }
@@ -235,13 +232,14 @@ public final class Projections implements AutoCloseable {
 
     Learner learner(SharedField field, Origin origin, Supplier<KeyIds> ids) {
         return learners.computeIfAbsent(
-                new Joint(field, origin), _ -> new Learner(origin, field, ids.get(), () -> source, workshop::tick));
+                new Joint(field, origin),
+                _ -> new Learner(origin, field, ids.get(), () -> source, workshop, precedence::makeRoomFor));
     }
 
     Demand joinIndex(UUID index, Learner learner) {
         return joined.computeIfAbsent(
                 new Joint(learner.field(), learner.origin()),
-                _ -> new Demand(workshop, index, learner.field(), learner, joinBuilder, () -> evict(true)));
+                _ -> new Demand(workshop, index, learner.field(), learner, joinBuilder, () -> precedence.evict(true)));
     }
 
     /** What the join index that follows this learner has. */
@@ -272,19 +270,6 @@ public final class Projections implements AutoCloseable {
         learners.values().stream()
                 .filter(learner -> learner.origin().equals(origin))
                 .forEach(learner -> learner.notice(extents));
-    }
-
-    /** Drops the largest projection that is idle or, for a join index, that has no origin. False if there is none worth dropping. */
-    private boolean evict(boolean forJoin) {
-        Optional<Demand> largest = demands()
-                .filter(demand -> demand.idleTicks() > Demand.TICKS_UNTIL_IDLE || (forJoin && demand.learner == null))
-                .filter(demand -> demand.keeper.offHeapBytes() > workshop.pool().limitBytes() / EVICTED_SHARE)
-                .max(Comparator.comparingLong(demand -> demand.keeper.offHeapBytes()));
-        largest.ifPresent(demand -> {
-            demand.keeper.rest(Demand.TICKS_UNTIL_IDLE);
-            demand.drop();
-        });
-        return largest.isPresent();
     }
 
     private Stream<Demand> demands() {
@@ -319,6 +304,7 @@ public final class Projections implements AutoCloseable {
                 earlier.forget();
             }
         }
+        precedence.maintain();
         joined.values().removeIf(demand -> !demand.maintain());
         plain.values().removeIf(demand -> !demand.maintain());
         chargeLearners();

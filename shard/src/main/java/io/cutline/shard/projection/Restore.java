@@ -231,7 +231,9 @@ final class Restore implements AutoCloseable {
                             open.shard().settings().shard() == member.shard() && open.has(saved.mark(), member.seqNo()))
                     .filter(open -> open.shard().maxSeqNo() - member.seqNo()
                             < FEW_WRITES + open.shard().count() / ROWS_PER_WRITE)
-                    .filter(open -> !open.shard().isClosed()).findFirst().ifPresent(open -> returning.put(open.shard(), member));
+                    .filter(open -> !open.shard().isClosed())
+                    .findFirst()
+                    .ifPresent(open -> returning.put(open.shard(), member));
         }
         whole &= returning.size() == shards.size();
         try {

@@ -16,6 +16,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -95,10 +96,11 @@ final class Save implements AutoCloseable {
                 .mapToInt(each -> each.shard().settings().shard())
                 .toArray();
         if (Arrays.stream(numbers).distinct().count() < numbers.length) {
-// Two copies of a shard are open, as while one is salvaged, and the files could not say whose rows they have.
-throw new CancellationException();
-}
-byte[] contents = Codec.of(SavedIndex.class)
+            // Two copies of a shard are open, as while one is salvaged, and the files could not say whose rows they
+            // have.
+            throw new CancellationException();
+        }
+        byte[] contents = Codec.of(SavedIndex.class)
                 .encode(new SavedIndex(mark, numbers, writeDictionaries(learners), learnt, joins));
         List<ShardFolder> marked = images.isEmpty() ? List.of() : shards;
         for (ShardFolder shard : marked) {

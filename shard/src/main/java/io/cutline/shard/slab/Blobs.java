@@ -32,7 +32,7 @@ public final class Blobs implements AutoCloseable {
 
     private static final int BYTES_AT_ONCE = 64 << 10;
 
-    /** A larger file is synced, so that unwritten pages do not pile up ahead of the logs' own. */
+    /** A larger file is synced at once, so that unwritten pages do not pile up ahead of the logs' own. */
     private static final int FEW_BYTES = 2 << 20;
 
     private final Directory directory;
@@ -45,7 +45,7 @@ public final class Blobs implements AutoCloseable {
         this.checkpoint = checkpoint;
     }
 
-    /** Gives the new file's name. A crash may damage any file, which costs only time. */
+    /** Gives the new file's name.  */
     public String write(IOConsumer<DataOutput> content) throws IOException {
         String name = UUID.randomUUID().toString();
         checkpoint.run();
@@ -62,9 +62,15 @@ public final class Blobs implements AutoCloseable {
         return name;
     }
 
-    /** As {@link #write}, in place of any file of this name. */
+    /** As {@link #write}, in place of any file of this name, once all that were written before are durable. */
     public void publish(String name, IOConsumer<DataOutput> content) throws IOException {
-        directory.rename(write(content), name);
+        String draft = write(content);
+        for (String each : written) {
+            checkpoint.run();
+            directory.sync(List.of(each));
+        }
+        directory.rename(draft, name);
+        directory.syncMetaData();
     }
 
     public <T> T read(String name, IOFunction<DataInput, T> content) throws IOException {

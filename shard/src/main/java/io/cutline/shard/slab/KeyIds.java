@@ -29,6 +29,7 @@ public final class KeyIds {
     /** The id of NULL, and of a key that has none. */
     public static final int NONE = TextDictionary.NONE;
 
+    private static final int KEYS_AT_ONCE = 1 << 19;
     private static final long MINUS_ZERO = Coding.of(-0.0);
     private static final long ZERO = Coding.of(0.0);
 
@@ -114,7 +115,7 @@ public final class KeyIds {
             return text;
         };
         try {
-            if (!dictionary.hasRoomForForeign(0) || !dictionary.internAll(texts, into)) {
+            if (!dictionary.internAll(texts, into)) {
                 throw new NoRoomException();
             }
         } catch (IOException e) {
@@ -186,6 +187,11 @@ public final class KeyIds {
             }
         }
         return values.build();
+    }
+
+    /** False if keys that are not text will soon need more of the heap than there is. */
+    public boolean hasRoomToGrow() {
+        return numbers == null || numbers.hasRoomFor(KEYS_AT_ONCE);
     }
 
     /** Beside the field's dictionary, which is charged as such. */

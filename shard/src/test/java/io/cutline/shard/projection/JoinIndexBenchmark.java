@@ -61,6 +61,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -461,6 +462,7 @@ final class JoinIndexBenchmark {
         double[] shares = {0.25, 0.40, 0.45, 0.469, 0.549, 1};
         Executor tasks = new CpuScheduler(CORES).executor(Priority.NORMAL);
         RandomGenerator random = new SplittableRandom(joinsPerSecond);
+        Semaphore admitted = new Semaphore(4 * CORES);
         List<CompletableFuture<Long>> latencies = new ArrayList<>();
         CompletableFuture<Void> beside = CompletableFuture.runAsync(meanwhile);
         long start = System.nanoTime();
@@ -475,7 +477,9 @@ final class JoinIndexBenchmark {
             IntStream.range(0, MadeUpData.ORDER_WRITES / 600 / joinsPerSecond).forEach(_ -> write());
             LockSupport.parkNanos(due - System.nanoTime());
             if (kind != Kind.EXPORT) {
+                admitted.acquireUninterruptibly();
                 latencies.add(CompletableFuture.runAsync(() -> answer(request), tasks)
+                        .whenComplete((_, _) -> admitted.release())
                         .thenApply(_ -> System.nanoTime() - planned));
             }
         }

@@ -12,15 +12,18 @@ import io.cutline.core.expr.value.Values;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.join.IndexJoin;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -195,6 +198,33 @@ class JoinIndexTest {
                 node.pass(1);
                 assertThat(node.answers(withoutSources)).isTrue();
             }
+        }
+    }
+
+    /** Dictionaries may take 6 MB. Another index's keywords have filled them, and the origin's take nearly half. */
+    @Test
+    void otherDictionariesGiveWayToTheKeysOfAJoinIndex() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 10 << 20, 1 << 26)) {
+            UUID other = new UUID(9, 9);
+            Shard crowding = node.store.open(
+                    Files.createDirectory(root.resolve("other")), new ShardStore.Settings(other, 0, 0, 10), _ -> {});
+            crowding.apply(
+                    new Shard.Stamp(0, 1, 0),
+                    OneShard.MAPPING,
+                    IntStream.range(0, 10_000)
+                            .mapToObj(n -> OneShard.document("d" + n, n + "x".repeat(200), n))
+                            .toList());
+            try (ShardReader reader = Scans.open(crowding, crowding.maxSeqNo())) {
+                assertThat(Scans.rows(node.store.scanner(other, OneShard.spec(Expr.TRUE)), reader, -1))
+                        .hasSize(10_000);
+            }
+            IntStream.range(0, 6000).forEach(n -> node.origin.add(n + "y".repeat(200)));
+            node.put(0, 100, n -> "k" + n);
+
+            node.awaitAnswer(node.everything());
+
+            node.pass(1);
+            assertThat(node.store.dictionaryBytes()).isLessThan(4 << 20);
         }
     }
 

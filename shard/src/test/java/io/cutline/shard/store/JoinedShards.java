@@ -39,8 +39,12 @@ final class JoinedShards implements AutoCloseable {
 
     /** Each of the origin's three shards has a hundred of the keys. */
     JoinedShards(Path root, long projectionBytes) throws IOException {
+        this(root, 1L << 28, projectionBytes);
+    }
+
+    JoinedShards(Path root, long columnBytes, long projectionBytes) throws IOException {
         this.root = root;
-        pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 28, MemoryUse.PROJECTIONS, projectionBytes));
+        pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, columnBytes, MemoryUse.PROJECTIONS, projectionBytes));
         int[] next = {0};
         origin = new PlainOrigin(
                 OneShard.COLUMNS.get(1),

@@ -1,0 +1,87 @@
+package io.cutline.shard.projection;
+
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.SharedField;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Gives a node's join indices the memory that other projections and cached columns have. Those are mostly what joins leave behind
+ * while they wait for their index. Thread-safe.
+ *
+ * @param plain a live view, like the others
+ */
+record Precedence(
+        Workshop workshop, Collection<Demand> plain, Collection<Demand> joined, Collection<Learner> learners) {
+    /** A projection that takes less than one part in this many of a pool is not worth dropping for its room. */
+    private static final int EVICTED_SHARE = 64;
+
+    /** Drops the largest projection that is idle or, for a join index, that has no origin. False if there is none worth dropping. */
+    boolean evict(boolean forJoin) {
+        Optional<Demand> largest = Stream.concat(plain.stream(), joined.stream())
+                .filter(demand -> demand.idleTicks() > Demand.TICKS_UNTIL_IDLE || (forJoin && demand.learner == null))
+                .filter(demand -> demand.keeper.offHeapBytes() > workshop.pool().limitBytes() / EVICTED_SHARE)
+                .max(Comparator.comparingLong(demand -> demand.keeper.offHeapBytes()));
+        largest.ifPresent(Precedence::evict);
+        return largest.isPresent();
+    }
+
+    private static void evict(Demand demand) {
+        demand.keeper.rest(Demand.TICKS_UNTIL_IDLE);
+        demand.drop();
+    }
+
+    /** Makes room on the heap for a learner's next keys, as far as other fields' dictionaries and other projections have it. */
+    void makeRoomFor(Learner learner) {
+        ColumnCache cache = workshop.cache();
+        BooleanSupplier lacking =
+                () -> cache.areDictionariesShort() || !learner.ids().hasRoomToGrow();
+        while (lacking.getAsBoolean()) {
+            Optional<SharedField> emptied = cache.replaceLargestDictionary(field -> !isJoined(field));
+            List<Demand> holders = plain.stream()
+                    .filter(demand -> emptied.isPresent()
+                            ? demand.reads(emptied.get())
+                            : demand.keeper
+                                            .projection()
+                                            .map(Projection::heapBytes)
+                                            .orElse(0L)
+                                    > cache.budgetBytes() / EVICTED_SHARE)
+                    .toList();
+            holders.forEach(Precedence::evict);
+            if (emptied.isEmpty()) {
+                return;
+            }
+        }
+    }
+
+    private boolean isJoined(SharedField field) {
+        return learners.stream().anyMatch(learner -> learner.field().equals(field) && !learner.isFull())
+                || joined.stream().anyMatch(demand -> demand.reads(field) && !demand.learner.isFull());
+    }
+
+    /** About once a second. */
+    void maintain() {
+        learners.stream()
+                .filter(learner -> !learner.isFull() && learner.ids().dictionary() != null)
+                .forEach(this::makeRoomFor);
+        for (Demand index : joined) {
+            if (index.isLarge() && index.isPending()) {
+                // Joins ask for these only until they have their index, which needs the cores and the memory.
+                plain.stream()
+                        .filter(demand ->
+                                demand.isLarge() && demand.keeper.projection().isEmpty())
+                        .forEach(Demand::forget);
+            }
+            index.takeTickOfTakeover().ifPresent(tick -> {
+                plain.stream()
+                        .filter(demand -> demand.idleTicks() > workshop.tick() - tick)
+                        .forEach(Demand::forget);
+                workshop.cache().dropUnusedSince(tick);
+            });
+        }
+    }
+}
