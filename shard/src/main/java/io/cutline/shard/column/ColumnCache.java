@@ -207,14 +207,18 @@ public final class ColumnCache {
 
     /**
      * Drops the columns that are off the heap, if they take more than their guarantee, and moves none there for a while. A join index needs
-     * the room more, and has it once the collector has run.
+     * the room more, and has it once the collector has run. False if it dropped none.
      */
-    public void vacateOffHeap() {
-        if (offHeapCache.exceedsGuarantee()) {
-            vacatedAtTick = tick();
-            offHeapCache.giveWay(true);
-            columns.stream().filter(CachedColumn::isOffHeap).toList().forEach(CachedColumn::evict);
+    public boolean vacateOffHeap() {
+        List<CachedColumn> outside =
+                columns.stream().filter(CachedColumn::isOffHeap).toList();
+        if (outside.isEmpty() || !offHeapCache.exceedsGuarantee()) {
+            return false;
         }
+        vacatedAtTick = tick();
+        offHeapCache.giveWay(true);
+        outside.forEach(CachedColumn::evict);
+        return true;
     }
 
     /** Whether dictionaries have all but run out of room. It first gives those of join indices' keys their precedence. */
@@ -255,6 +259,11 @@ public final class ColumnCache {
             }
         });
         List.copyOf(columns).forEach(column -> column.shedUnusedSince(since));
+    }
+
+    /** Whether columns take too much for any to be kept, or built, only in case they are needed. */
+    public boolean isCrowded() {
+        return columnBytes.get() + offHeapBytes() > budgetBytes / SPARE_SHARE;
     }
 
     /** Lets a second pass. */
@@ -380,7 +389,7 @@ public final class ColumnCache {
     private void sweep() {
         Map<SharedField, List<CachedColumn>> byField =
                 columns.stream().collect(Collectors.groupingBy(CachedColumn::field));
-        crowded |= columnBytes.get() + offHeapBytes() > budgetBytes / SPARE_SHARE;
+        crowded |= isCrowded();
         long lastSweep = tick() - TICKS_BETWEEN_SWEEPS;
         fields.forEach((name, field) -> {
             List<CachedColumn> cached = byField.getOrDefault(field, List.of());

@@ -43,6 +43,7 @@ final class Keeper {
 
     private static final int TICKS_AFTER_FAILURE = 30;
     private static final int TICKS_AFTER_OVERRUN = 4;
+    private static final int TICKS_FOR_COLLECTOR = 15;
     private static final int QUIET_BUILD_TICKS = 5;
 
     enum Step {
@@ -165,7 +166,7 @@ final class Keeper {
         } catch (CancellationException _) {
             return;
         } catch (NoRoomException _) {
-            if (wasDropped(before) || evict.getAsBoolean()) {
+            if (wasDropped(before) || findRoom(step)) {
                 return;
             }
             warn("has no room for its step " + step);
@@ -176,6 +177,16 @@ final class Keeper {
             LOG.warn("Could not build a projection by {}", key.column(), e);
         }
         rest(step, TICKS_AFTER_FAILURE * (1 + (workshop.tick() - startTick) / 4));
+    }
+
+    /** Says whether there will be more for the next try. */
+    private boolean findRoom(Step step) {
+        if (evict.getAsBoolean()) {
+            return true;
+        }
+        boolean vacated = learner != null && workshop.cache().vacateOffHeap();
+        rest(step, vacated ? TICKS_FOR_COLLECTOR : 0);
+        return vacated;
     }
 
     private void warn(String what) {
@@ -260,7 +271,7 @@ final class Keeper {
             if (added.isEmpty() || kept.slabs().isClosed()) {
                 throw e;
             }
-            if (!wanted.forgetIdle(Demand.TICKS_UNTIL_IDLE) && !evict.getAsBoolean()) {
+            if (!wanted.forgetIdle(Demand.TICKS_UNTIL_IDLE) && !findRoom(Step.BUILD)) {
                 // The widest goes first, and the rest are tried again.
                 Stored widest = Collections.max(added, Comparator.comparing(Stored::isText));
                 warn("has no room for the column " + widest.field().column().name());
@@ -293,10 +304,7 @@ final class Keeper {
 
     private void requireRoom(long bytes) {
         if (!workshop.pool().makeRoom(bytes)) {
-            if (learner != null
-                    && bytes < workshop.pool().limitBytes() - workshop.pool().usedBytes()) {
-                workshop.cache().vacateOffHeap();
-            }
+
             throw new NoRoomException();
         }
     }

@@ -251,7 +251,7 @@ final class LuceneShard implements Shard, LiveShard {
         return settings;
     }
 
-    /** Builds, in the background, the numberings and columns that were in use at the last commit. Called once. */
+    /** Builds, in the background, the numberings and columns that were in use at the last commit, while there is room to spare. Called once. */
     void warmUp() {
         workshop.numberings().add(numberings);
         if (!writer.openedAt().warmSet().isEmpty()) {
@@ -263,7 +263,9 @@ final class LuceneShard implements Shard, LiveShard {
         WarmSet.renew(workshop.cache(), settings.index(), writer.openedAt().warmSet());
         state.acquire().ifPresent(view -> {
             try {
-                view.segments().forEach(segment -> segment.columns().warm(settings.index()));
+                view.segments().reversed().stream()
+                        .takeWhile(_ -> !workshop.cache().isCrowded())
+                        .forEach(segment -> segment.columns().warm(settings.index()));
             } finally {
                 view.release();
             }
