@@ -13,6 +13,9 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Slow nodes and broken links](slow-nodes.md). *Partly reversed: its view of peers was merged with the others in [peer-health](peer-health.md).*
 - [A thousand nodes, apart from their queries](control-plane.md)
 - [Many small nodes](small-nodes.md)
+- [A thousand small nodes, simulated](thousand-simulated.md)
+- [One message a cut on each edge](one-beat-a-cut.md)
+- [A dead leader is replaced at once](dead-leaders.md)
 
 ## Replication and recovery
 
