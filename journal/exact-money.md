@@ -26,3 +26,4 @@ Format 5 has doubles under the same Lucene name. I assumed that a column's diges
 then gave the same values and sources, after more writes and a restart too.
 
 Such a field keeps its verdicts and its rounding, by which `1.005` is 1.00, since its log must replay as it ran. New fields have the option `DECIMAL`, and go by the digits.
+At first the mapping did not show the difference. A restore so made a new field of an old one: `1.005` became 1.01, and a value at the very edge was refused. The comparison with the backup goes by sources, and could not notice. Hence `"round_by_digits": false`.

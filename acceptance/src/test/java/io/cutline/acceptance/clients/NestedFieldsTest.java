@@ -187,6 +187,20 @@ class NestedFieldsTest {
     }
 
     @Test
+    void moneyThatRoundsAsInFormat5IsRestoredSo(@TempDir Path dir) throws IOException {
+        send("PUT /former", """
+                {'settings': {'number_of_replicas': 0}, 'mappings': {'properties': {
+                  'm': {'type': 'scaled_float', 'scaling_factor': 100, 'round_by_digits': false}}}}""").require();
+        send("PUT /former/_doc/1", "{'m': 1.005}").require();
+        assertThat(rows("SELECT m FROM former")).isEqualTo("[[1.00]]");
+
+        tool("backup", dir.resolve("backup").toString(), "former");
+        rest.delete("/former").require();
+        tool("restore", dir.resolve("backup").toString());
+        assertThat(rows("SELECT m FROM former")).isEqualTo("[[1.00]]");
+    }
+
+    @Test
     void loadMakesATableOfAnArrayOfObjects(@TempDir Path dir) throws IOException {
         Path file = Files.writeString(dir.resolve("orders.json"), """
                 {"n": 1, "lines": []}

@@ -64,6 +64,9 @@ final class MappingJson {
             Map.entry("_source", List.of("{}", "{\"enabled\":true}")),
             Map.entry("_routing", List.of("{}", "{\"required\":false}")));
 
+    /** False in a field without {@link FieldOption#DECIMAL}, so that a copy of its mapping rounds as it does. */
+    private static final String BY_DIGITS = "round_by_digits";
+
     private static final String USUAL_FORMAT = "strict_date_optional_time||epoch_millis";
 
     private final Mapping existing;
@@ -111,10 +114,10 @@ final class MappingJson {
             String name = Mapping.checkedName(path.isEmpty() ? property.getKey() : path + "." + property.getKey());
             ObjectNode definition = Json.asObject(property.getValue(), "field [" + name + "]");
             if (definition.path("type").asText().equals("binary")) {
-// Nothing can search one in OpenSearch either.
-definition = Json.object().put("enabled", false);
-}
-boolean looksLikeObject =
+                // Nothing can search one in OpenSearch either.
+                definition = Json.object().put("enabled", false);
+            }
+            boolean looksLikeObject =
                     definition.has("properties") || definition.has("dynamic") || definition.has("enabled");
             String type = definition.path("type").asText(looksLikeObject ? "object" : "");
             if (type.equals("nested") && (!definition.has("enabled") || flag(definition, "enabled", name))) {
@@ -149,12 +152,10 @@ boolean looksLikeObject =
             throw ErrorCode.BAD_DOCUMENT.error("field [", name, "] needs a scaling_factor");
         }
         boolean isDecimal = new Mapping.Field(name, type, options).scale().isPresent();
-        set(
-                options,
-                FieldOption.DECIMAL,
-                existing.field(name)
-                        .map(known -> known.has(FieldOption.DECIMAL))
-                        .orElse(isDecimal));
+        boolean byDigits = definition.has(BY_DIGITS)
+                ? flag(definition, BY_DIGITS, name)
+                : existing.field(name).stream().allMatch(known -> known.has(FieldOption.DECIMAL));
+        set(options, FieldOption.DECIMAL, isDecimal && byDigits);
         fields.add(new Mapping.Field(name, type, options));
         Map<FieldOption, String> passedOn = new EnumMap<>(Map.of(FieldOption.SUB_FIELD, ""));
         set(passedOn, FieldOption.ARRAY, options.containsKey(FieldOption.ARRAY));
@@ -174,6 +175,7 @@ boolean looksLikeObject =
         boolean fits = true;
         switch (key) {
             case "type", "fields", "coerce" -> {}
+            case BY_DIGITS -> fits = type == FieldType.SCALED_FLOAT;
             case "meta" -> {
                 ObjectNode meta = Json.asObject(value, "meta");
                 boolean array = meta.has("array") && flag(meta, "array", name);
@@ -281,6 +283,9 @@ boolean looksLikeObject =
     private static void render(Mapping.Field field, ObjectNode node) {
         if (!field.has(FieldOption.COERCE) && field.type() != FieldType.NESTED) {
             node.put("coerce", false);
+        }
+        if (field.scale().isPresent() && !field.has(FieldOption.DECIMAL)) {
+            node.put(BY_DIGITS, false);
         }
         field.options().forEach((option, value) -> {
             switch (option) {
