@@ -44,6 +44,12 @@ a gathered column was taken for the stored one, since both had one digest.
 
 [docs/performance.md](../docs/performance.md#nested-tables-and-money) has the timings.
 
+## A memtable's columns are not always small
+
+Forty documents of 10,000 empty elements, 1.4 MB in all, and a `SELECT *` of their 500 columns ended three nodes of 512 MB, minutes after the query had timed out. Each column of the memtable took 1.6 MB and a parse of every source,
+and the scan held them all while the cache dropped them. Such a scan is now refused before it builds anything. From a segment, where the columns are packed, the same query takes under a second.
+Counting the columns in the memtable's size would have flushed it sooner, but not before a query that follows one bulk.
+
 ## Left open
 
 - A nested table can have a join index, but that is not saved, and so is built again after a restart. It cannot be the numbered side of a join.

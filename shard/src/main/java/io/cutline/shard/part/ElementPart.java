@@ -5,6 +5,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.RowSet;
@@ -27,6 +28,9 @@ import org.apache.lucene.util.BytesRef;
  * <p>It stores nothing but where each holder's elements end, and which elements have been superseded. Both follow the part when it is read.
  */
 public final class ElementPart extends Part {
+    private static final long BYTES_PER_UNPACKED_CODE = 5;
+    private static final long LEAST_ROOM_BYTES = 32 << 20;
+
     /** Of documents, or of the elements of the nested field around this one. */
     private final Part holders;
 
@@ -107,6 +111,25 @@ public final class ElementPart extends Part {
                             .forEach(row -> endings().add(row, ElementShard.firstOf(theirs.endOf(document)))));
         }
         endedThrough = seqNo;
+    }
+
+    /**
+     * For a scan, which holds its columns whatever the cache drops. A memtable's size does not bound those of its elements, since
+     * an empty element has a row in every one.
+     */
+    public void requireRoomFor(int columns) {
+        long mostBytes = Math.max(cache.budgetBytes() / 2, LEAST_ROOM_BYTES);
+        if (!isSealed() && BYTES_PER_UNPACKED_CODE * rows() * columns > mostBytes) {
+            throw ErrorCode.OUT_OF_MEMORY.error(
+                    columns,
+                    " columns of the ",
+                    rows(),
+                    " newest elements of [",
+                    nesting.getLast(),
+                    "] take more than ",
+                    NodeSetting.MEMORY.key(),
+                    " allows; read fewer columns");
+        }
     }
 
     private IntStream rowsOfDocument(int document) {

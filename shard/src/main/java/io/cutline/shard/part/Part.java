@@ -32,7 +32,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     private final EndVersions endVersions = new EndVersions();
     private final EndVersionLog endings = new EndVersionLog(endVersions);
     private final PartColumns columns;
-    private final ColumnCache cache;
+    final ColumnCache cache;
 
     /** By the name of a nested field of its rows. */
     private final Map<String, ElementPart> elements = new ConcurrentHashMap<>();

@@ -10,6 +10,7 @@ import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.part.ElementPart;
 import io.cutline.shard.part.ElementShard;
 import io.cutline.shard.part.PartsReader;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
 /** A scan of a nested table: any scanner, which is shown the elements in place of the documents. */
 public final class ElementScanner implements Scanner {
     private final List<String> nesting;
+    private final int width;
     private final Scanner inAnyOrder;
 
     /** With each row's sequence number at {@link #seqNoAt} in its output. */
@@ -31,6 +33,7 @@ public final class ElementScanner implements Scanner {
 
     public ElementScanner(ScanSpec spec, Function<ScanSpec, Scanner> scanners) {
         nesting = Column.nestingOf(spec.columns());
+        width = spec.columns().size();
         if (!spec.columns().stream().allMatch(column -> column.nesting().equals(nesting))) {
             throw new IllegalArgumentException("the columns are of several tables: " + spec.columns());
         }
@@ -47,30 +50,27 @@ public final class ElementScanner implements Scanner {
     @Override
     public long scan(ShardReader reader, long afterSeqNo, Pages sink) {
         return inOrder.get()
-                .scan(
-                        ((PartsReader) reader).elements(nesting),
-                        ElementShard.through(afterSeqNo),
-                        new WholeDocuments(sink));
+                .scan(toScan(List.of(reader)).getFirst(), ElementShard.through(afterSeqNo), new WholeDocuments(sink));
     }
 
     @Override
     public long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink) {
-        return inAnyOrder.scanAll(elements(readers), first, sink);
+        return inAnyOrder.scanAll(toScan(readers), first, sink);
     }
 
     @Override
     public Sharing sharing(List<ShardReader> readers, Optional<SortKey> first) {
-        return inAnyOrder.sharing(elements(readers), first);
+        return inAnyOrder.sharing(toScan(readers), first);
     }
 
     @Override
     public long estimate(List<ShardReader> readers) {
-        return inAnyOrder.estimate(elements(readers));
+        return inAnyOrder.estimate(toScan(readers));
     }
 
     @Override
     public double rowsPerDocument(List<ShardReader> readers) {
-        return (double) rowsOf(elements(readers)) / (double) Math.max(1, rowsOf(readers));
+        return (double) rowsOf(readersOf(nesting, readers)) / (double) Math.max(1, rowsOf(readers));
     }
 
     private static long rowsOf(List<ShardReader> readers) {
@@ -79,8 +79,12 @@ public final class ElementScanner implements Scanner {
                 .sum();
     }
 
-    private List<ShardReader> elements(List<ShardReader> readers) {
-        return readersOf(nesting, readers);
+    private List<ShardReader> toScan(List<ShardReader> readers) {
+        List<ShardReader> elements = readersOf(nesting, readers);
+        for (ShardReader reader : elements) {
+            ((PartsReader) reader).parts().forEach(part -> ((ElementPart) part).requireRoomFor(width));
+        }
+        return elements;
     }
 
     /** For any of the tables of the documents that these read. */

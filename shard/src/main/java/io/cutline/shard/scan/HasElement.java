@@ -21,9 +21,10 @@ import org.apache.lucene.util.ArrayUtil;
  * A document has an element that passes a filter or, if negated, has none: {@link Op#ANY_ELEMENT}, on the elements' own cached
  * columns and postings. Whatever can fail in the filter sees only the elements of visible documents.
  *
+ * @param width how many columns the filter reads
  * @param fields gives the elements' field at a position of the scan's columns
  */
-record HasElement(List<String> nesting, Filter filter, IntFunction<SharedField> fields, boolean negated)
+record HasElement(List<String> nesting, Filter filter, int width, IntFunction<SharedField> fields, boolean negated)
         implements Condition {
     /** Empty where the rows are themselves elements. */
     static Optional<Condition> of(Expr.Call call, IntFunction<SharedField> outer, boolean negated) {
@@ -43,12 +44,18 @@ record HasElement(List<String> nesting, Filter filter, IntFunction<SharedField> 
                 node -> node instanceof Expr.Call each && each.op() == Op.EACH
                         ? new Expr.Ref(((Expr.Ref) each.arg(0)).index(), each.type())
                         : node);
-        return Optional.of(new HasElement(nesting, Filter.of(condition, new ArrayList<>(), fields), fields, negated));
+        return Optional.of(new HasElement(
+                nesting,
+                Filter.of(condition, new ArrayList<>(), fields),
+                Exprs.columns(condition).cardinality(),
+                fields,
+                negated));
     }
 
     @Override
     public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
         ElementPart elements = slice.part().elements(nesting, slice.seqNo());
+        elements.requireRoomFor(width);
         Slice theirs = new Slice(
                 elements,
                 elements.firstOf(slice.from()),
