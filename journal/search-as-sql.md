@@ -57,3 +57,15 @@ time says nothing after `search_after` if times are in random order. Asking for 
 
 A delete expects the sequence number that the cut showed, in any term, since a scan does not give the term. Numbers are used again only after an accepted loss, so the index's epoch is checked before each batch.
 499,456 of 2 million documents took 18 s, 4.5 of them in pauses. Meanwhile a single write's median went from 16 to 24 ms and its p99 from 35 to 39, and a look-up's p99 from 16 to 22.
+
+## What a second look found
+
+Deletes under a flood of rewrites and a killed node lost none of 6,065 documents that had to stay, and an index that was made again kept all of its own. The retry after 429 has still not been seen: a flood of bulks was refused at the port, and no delete was.
+The faults were in what a request meant, and each deleted documents that its writer had spared:
+
+- `logs-*,-logs-current` and `must_not` of `_index` went only by an index's own name, and not by its aliases.
+- `exists` of an object saw only its mapped fields, and `dynamic` was trusted for documents older than that setting. A mapping does not record when it was set, so a delete trusts only one whose revision is 0.
+- An IPv6 address matched only in the spelling that it was stored in. It is refused.
+
+Eight searches of 7 KB ended a node with a heap of 512 MB. Each had 300 `exists` of an object with 450 fields. That is under the limit on characters, but its pieces took tens of bytes a character, and were charged at 4, afterwards.
+A limit on that one query would have left the next, such as 65,000 dates that each stand for a period. So every piece is charged as it is made.

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.RestClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -89,6 +90,60 @@ class DeleteByQueryTest {
                 "/partly-*/_delete_by_query", json("{'query': {'bool': {'must_not': {'exists': {'field': 'n'}}}}}"));
         assertThat(refused.body()).contains("[n] is not mapped in [partly-2]");
         assertThat(count("partly-*")).isEqualTo(301);
+    }
+
+    private RestClient.Response deleteAllBut(String indices, String query) {
+        return rest.post("/" + indices + "/_delete_by_query", json("{'query': {'bool': {'must_not': " + query + "}}}"));
+    }
+
+    @Test
+    void aDocumentIsNotTakenToLackWhatOnlyItsSourceHas() {
+        rest.put(
+                        "/held",
+                        json("{'mappings': {'properties': {'hold.by': {'type': 'keyword'}, 'from': {'type': 'ip'}}}}"))
+                .require();
+        rest.put("/held/_doc/1", json("{'hold': {'until': 2030}, 'keep': true, 'from': '2001:DB8:0::1'}"))
+                .require();
+        assertThat(deleteAllBut("held", "{'exists': {'field': 'hold'}}").body()).contains("unmapped fields");
+        assertThat(deleteAllBut("held", "{'term': {'from': '2001:db8::1'}}").body())
+                .contains("IPv6");
+        rest.put("/held/_mapping", json("{'dynamic': 'strict'}")).require();
+        assertThat(deleteAllBut("held", "{'term': {'keep': true}}").body()).contains("[keep] is not mapped");
+        assertThat(count("held")).isOne();
+    }
+
+    @Test
+    void anIndexIsSparedByAnyOfItsNames() {
+        create("spared-1");
+        rest.post("/_aliases", json("{'actions': [{'add': {'index': 'spared-1', 'alias': 'spared-today'}}]}"))
+                .require();
+        for (String name : List.of("spared-today", "spared-to*")) {
+            rest.post("/spared-*,-" + name + "/_delete_by_query", OLD).require();
+        }
+        deleteAllBut("spared-*", "{'term': {'_index': 'spared-today'}}").require();
+        deleteAllBut("spared-*", "{'terms': {'_index': ['other', 'spared-today']}}")
+                .require();
+        deleteAllBut("spared-*", "{'prefix': {'_index': 'spared-to'}}").require();
+        assertThat(deleteAllBut("spared-*", "{'term': {'_index': 'spared-*'}}").body())
+                .contains("[wildcard]");
+        assertThat(count("spared-1")).isEqualTo(300);
+        deleteAllBut("spared-*", "{'wildcard': {'_index': '*-yesterday'}}").require();
+        assertThat(count("spared-1")).isZero();
+    }
+
+    @Test
+    void aConflictStopsItAndSaysHowFarItGot() {
+        create("contested");
+        String cut = rest.post("/contested/_count?freshness=latest", OLD)
+                .require()
+                .at("/cut/id")
+                .asText();
+        rest.put("/contested/_doc/7", json("{'n': 7}")).require();
+        RestClient.Response stopped = rest.post("/contested/_delete_by_query?cut=" + cut, OLD);
+        assertThat(stopped.status()).isEqualTo(409);
+        assertThat(stopped.json().get("deleted").asInt()).isEqualTo(249);
+        assertThat(stopped.json().at("/failures/0/id").asText()).isEqualTo("7");
+        assertThat(count("contested")).isEqualTo(51);
     }
 
     /** Whichever of an update and a delete comes first wins, so this holds however the two interleave. */

@@ -35,6 +35,17 @@ class SearchRightsTest {
     }
 
     @Test
+    void deletingThroughAnAliasTakesTheRightToWriteToItsName(SecuredCluster cluster) {
+        Login writer = cluster.user("expirer", "'expiring-1': 'write', 'expiring': 'read'");
+        cluster.send(cluster.admin, "PUT /expiring-1", "{'aliases': {'expiring': {}}}")
+                .require();
+        int status =
+                cluster.send(writer, "POST /expiring/_delete_by_query", ALL).status();
+        cluster.send(cluster.admin, "DELETE /expiring-1", "").require();
+        assertThat(status).isEqualTo(403);
+    }
+
+    @Test
     void aWriterCreatesOnlyWhatAnAdminsTemplateAndItsOwnRightsAllow(SecuredCluster cluster) {
         Login writer = cluster.user("feeder", "'fed-own*': 'write'");
         assertThat(cluster.send(writer, "PUT /_index_template/fed", "{'index_patterns': 'fed-own*'}")

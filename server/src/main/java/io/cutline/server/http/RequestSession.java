@@ -68,6 +68,10 @@ public final class RequestSession implements AutoCloseable {
         chargedBytes += bytes;
     }
 
+    public long chargedBytes() {
+        return chargedBytes;
+    }
+
     @Override
     public void close() {
         try (session) {

@@ -39,6 +39,13 @@ final class Comparisons {
 
     /** A term of a text is one of its words, as that was indexed. */
     static Sql isAnyOf(Field field, List<String> terms, Instant now) {
+        if (field.mapped().type() == FieldType.IP && terms.stream().anyMatch(term -> term.contains(":"))) {
+            throw Options.unsupported(
+                    "an IPv6 address as a term of [" + field.name() + "]",
+                    "it has many spellings, and is kept as it was written. Compare the text in SQL");
+        } else if (field.name().equals("_index") && terms.stream().anyMatch(term -> term.contains("*"))) {
+            throw Options.unsupported("a pattern as a term of [_index]", "use a [wildcard] query");
+        }
         return switch (field.kind()) {
             case WORDS ->
                 hasAnyWord(

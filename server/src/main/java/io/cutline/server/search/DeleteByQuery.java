@@ -78,7 +78,7 @@ final class DeleteByQuery {
     DeleteByQuery(Reading reading, Targets targets, JsonNode request, Documents documents, Caller caller) {
         Options body =
                 Options.of(request, "a _delete_by_query", ObjectArrays.concat("query", PARAMS.toArray(String[]::new)));
-        targets.indices().forEach(each -> caller.require(Right.WRITE, each.name()));
+        targets.require(Right.WRITE);
         if (!body.has("query")) {
             throw ErrorCode.BAD_REQUEST.error("a _delete_by_query needs a [query]");
         }

@@ -52,7 +52,6 @@ final class QueryDsl {
             conditions.add(
                     query.isMissingNode() ? unranked(Sql.TRUE) : new QueryDsl(reading.now()).query(query, scope));
             size = Sql.checkedSize(size + conditions.getLast().sql().size());
-            reading.charge(conditions.getLast().sql());
         }
         return conditions;
     }
@@ -182,7 +181,7 @@ final class QueryDsl {
         JsonNode given = only.getValue();
         Options options = options(
                 given.isObject() || kind.equals("range") ? given : Json.object().set(keys[0], given), kind, keys);
-        return scope.field(only.getKey())
+        return scope.queried(only.getKey())
                 .map(field -> condition.apply(field, options))
                 .orElse(unranked(Sql.FALSE));
     }
@@ -271,7 +270,7 @@ final class QueryDsl {
         }
         List<String> terms =
                 values.valueStream().map(value -> Options.scalar(value, name)).toList();
-        return unranked(scope.field(name)
+        return unranked(scope.queried(name)
                 .map(field -> Comparisons.isAnyOf(field, terms, now))
                 .orElse(Sql.FALSE));
     }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** One request's session, in which all its statements read one cut. */
 final class Reading implements AutoCloseable {
@@ -31,7 +32,7 @@ final class Reading implements AutoCloseable {
     /** Its tree, and the values that are made of that. */
     private static final long BYTES_PER_BYTE_OF_BODY = 8;
 
-    private static final long BYTES_PER_CHARACTER_OF_SQL = 4;
+    private static final long LEAST_CHARGE = 32 << 10;
 
     interface Work<T> {
         T doIn(Reading reading) throws IOException;
@@ -51,6 +52,7 @@ final class Reading implements AutoCloseable {
     private final List<Targets> unchecked = new ArrayList<>();
     private Optional<CutReport> cut = Optional.empty();
     private Runnable checkpoint = () -> {};
+    private long uncharged;
 
     private Reading(Catalog catalog, Sessions sessions, Request request) {
         this.catalog = catalog;
@@ -67,7 +69,7 @@ final class Reading implements AutoCloseable {
                 if (attempt > 0) {
                     reading.set("cutline.freshness", "latest");
                 }
-                return work.doIn(reading);
+                return Sql.chargingTo(reading::charge, () -> work.doIn(reading));
             } catch (Outdated _) {
                 // The next cut is from after the change.
             } catch (IOException e) {
@@ -93,11 +95,23 @@ final class Reading implements AutoCloseable {
 
     /** For what is kept until the reply has been sent. */
     void charge(long bytes) {
-        own.charge(bytes);
+        uncharged += bytes;
+        if (uncharged >= LEAST_CHARGE) {
+            long due = uncharged;
+            uncharged = 0;
+            own.charge(due);
+        }
     }
 
-    void charge(Sql sql) {
-        charge(BYTES_PER_CHARACTER_OF_SQL * sql.size());
+    /** If making it fails, what was charged meanwhile is left to the request's other work. */
+    <T> T makeOrRefund(Supplier<T> maker) {
+        long before = own.chargedBytes();
+        try {
+            return maker.get();
+        } catch (CutlineException e) {
+            own.charge(before - own.chargedBytes());
+            throw e;
+        }
     }
 
     /** Throws if the statement whose rows are being read has been cancelled, or has run out of time. */
@@ -159,7 +173,7 @@ final class Reading implements AutoCloseable {
     private record Running<J>(J job, Step step, Session.Call call) {}
 
     private <J> Running<J> prepare(J job, Step step, int place) {
-        charge(step.sql());
+        charge(Sql.BYTES_PER_CHARACTER * step.sql().size());
         Session.Call call = step.sql().prepareIn(own.session());
         own.keep(place, call.statement());
         return new Running<>(job, step, call);

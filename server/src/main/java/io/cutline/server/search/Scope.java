@@ -1,11 +1,14 @@
 package io.cutline.server.search;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
+import io.cutline.core.data.Type;
 import io.cutline.net.state.IndexInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,6 +69,15 @@ record Scope(Targets targets, int place, List<String> nesting) {
                 yield index().mapping().field(name).map(this::of);
             }
         };
+    }
+
+    /** As {@link #field}, for a query, to which an index's aliases are values of {@code _index} too. */
+    Optional<Field> queried(String name) {
+        return name.equals("_index")
+                ? Optional.of(new Field(
+                        new Mapping.Field(name, FieldType.KEYWORD, Map.of(FieldOption.ARRAY, "")),
+                        Sql.array(Type.TEXT, Targets.namesOf(index()).toList())))
+                : field(name);
     }
 
     /** The field of that name, or else those of the object. */

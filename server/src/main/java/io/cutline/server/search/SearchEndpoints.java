@@ -197,8 +197,9 @@ public final class SearchEndpoints {
             Map<Search, Integer> places = new LinkedHashMap<>();
             for (int i = 0; i < answers.length; i++) {
                 try {
-                    Search search =
-                            search(reading, targets(reading, request, lines.get(2 * i)), bodies.get(i), request);
+                    Targets targets = targets(reading, request, lines.get(2 * i));
+                    ObjectNode body = bodies.get(i);
+                    Search search = reading.makeOrRefund(() -> search(reading, targets, body, request));
                     places.put(search, i);
                     answers[i] = json -> {
                         json.writeStartObject();

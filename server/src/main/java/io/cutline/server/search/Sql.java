@@ -7,12 +7,16 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.Session;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** A piece of a statement. Its text is of constants, numbers and quoted names only: every value is a parameter. */
 final class Sql {
+    private static final ScopedValue<LongConsumer> PAYER = ScopedValue.newInstance();
+
     static final Sql TRUE = of("TRUE");
     static final Sql FALSE = of("FALSE");
     static final Sql NOTHING = of("");
@@ -22,12 +26,22 @@ final class Sql {
 
     private static final int SIZE_OF_A_VALUE = 16;
 
+    static final long BYTES_PER_CHARACTER = 4;
+
+    /** With its share of the piece that holds it. */
+    private static final long BYTES_PER_PART = 80;
+
     /** Each is text, an {@link Expr.Literal} or another piece. */
     private final List<Object> parts = new ArrayList<>();
 
     private long size;
 
     private Sql() {}
+
+    /** A short request can stand for many pieces, so the bytes of those that the work makes are charged as it makes them. */
+    static <T> T chargingTo(LongConsumer payer, ScopedValue.CallableOp<T, IOException> work) throws IOException {
+        return ScopedValue.where(PAYER, payer).call(work);
+    }
 
     /** @param template a constant, with a question mark for each of the pieces */
     static Sql of(String template, Sql... pieces) {
@@ -108,6 +122,9 @@ final class Sql {
     private Sql add(Object part, long itsSize) {
         parts.add(part);
         size = checkedSize(size + itsSize);
+        if (PAYER.isBound()) {
+            PAYER.get().accept(BYTES_PER_PART + (part instanceof Sql ? 0 : BYTES_PER_CHARACTER * itsSize));
+        }
         return this;
     }
 

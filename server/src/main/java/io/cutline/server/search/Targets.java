@@ -49,7 +49,7 @@ public final class Targets {
         Map<String, IndexInfo> found = new TreeMap<>();
         for (String name : names) {
             if (name.startsWith("-") && !name.equals(names.getFirst())) {
-                found.keySet().removeIf(index -> Glob.matches(name.substring(1), index));
+                found.values().removeIf(index -> isCalled(name.substring(1), index));
             } else {
                 (name.contains("*") ? matching(name, state, caller) : named(state, name))
                         .forEach(index -> found.put(index.name(), index));
@@ -66,9 +66,24 @@ public final class Targets {
     public static List<IndexInfo> matching(String pattern, ClusterState state, Caller caller) {
         return state.indices().values().stream()
                 .filter(index -> index.open() && caller.may(Right.READ, index.name()))
-                .filter(index -> Stream.concat(Stream.of(index.name()), index.aliases().keySet().stream())
-                        .anyMatch(name -> Glob.matches(pattern, name)))
+                .filter(index -> isCalled(pattern, index))
                 .toList();
+    }
+
+    private static boolean isCalled(String pattern, IndexInfo index) {
+        return namesOf(index).anyMatch(name -> Glob.matches(pattern, name));
+    }
+
+    static Stream<String> namesOf(IndexInfo index) {
+        return Stream.concat(Stream.of(index.name()), index.aliases().keySet().stream());
+    }
+
+    /** On each index, and on each alias by which one was named. */
+    void require(Right right) {
+        for (IndexInfo index : indices) {
+            caller.require(right, index.name());
+            names.stream().filter(index.aliases()::containsKey).forEach(alias -> caller.require(right, alias));
+        }
     }
 
     private List<IndexInfo> named(ClusterState state, String name) {
@@ -141,26 +156,40 @@ public final class Targets {
             throw Options.unsupported(
                     "the field [" + field + "]", "name one that is mapped, _id, _index, _shard or _seq_no");
         } else if (!mapped) {
-            requireKnown(field);
+            indices.stream()
+                    .filter(index -> index.mapping().dynamicAt(field) == Mapping.Dynamic.FALSE)
+                    .forEach(index -> refuse(field, index));
         }
     }
 
-    /** For work that must not take a document to lack a field merely because its own index does not map it. */
+    /** For work that must not take a document to lack a field or an object merely because its own index does not map that. */
     void requireFieldsKnownToAll() {
-        fieldsChecked.forEach(this::requireKnown);
+        for (String field : fieldsChecked) {
+            indices.stream()
+                    .filter(index -> mayHoldUnmapped(index.mapping(), field))
+                    .forEach(index -> refuse(field, index));
+        }
     }
 
-    private void requireKnown(String field) {
-        for (IndexInfo index : indices) {
-            if (!maps(index, field) && index.mapping().dynamicAt(field) == Mapping.Dynamic.FALSE) {
-                throw ErrorCode.UNDEFINED_COLUMN.error(
+    /** A mapping that has been revised may have had another {@code dynamic} for its earlier documents. */
+    private static boolean mayHoldUnmapped(Mapping mapping, String name) {
+        Stream<String> below = mapping.dynamic().keySet().stream().filter(object -> object.startsWith(name + "."));
+        return mapping.field(name).isEmpty()
+                && (mapping.revision() > 0
+                        || Stream.concat(Stream.of(name), below)
+                                .anyMatch(path -> mapping.dynamicAt(path) == Mapping.Dynamic.FALSE));
+    }
+
+    private static void refuse(String field, IndexInfo index) {
+        throw maps(index, field)
+                ? ErrorCode.UNDEFINED_COLUMN.error(
+                        "object [", field, "] may have unmapped fields in [", index.name(), "]. Name its fields")
+                : ErrorCode.UNDEFINED_COLUMN.error(
                         "field [",
                         field,
                         "] is not mapped in [",
                         index.name(),
                         "]. Add it to the mapping, which covers the earlier documents too");
-            }
-        }
     }
 
     private static boolean maps(IndexInfo index, String field) {
