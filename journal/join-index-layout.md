@@ -69,6 +69,13 @@ That run carries ten minutes of writes over. A node carries at most 30 s, unless
 Following through parts costs by the shard, and 480 shards had two writes each per visit. It has since been done half as often. Tails took 10%, three times what
 runs did, partly because a block there has dozens of entries, so small sets are now chained by slot. Neither change was timed by itself.
 
+## What joins by keys leave behind
+
+On six machines with 250 million orders each, no join went by numbers in nine minutes. The joins that waited for the index had filled the dictionaries' room with the
+suppliers' own domains, so learning stopped after 30 s. They had also had the orders' projection by text built three times, and 10 GB of columns cached. The benchmark has none of
+those, and had fitted. Since then [`Precedence`](../shard/src/main/java/io/cutline/shard/projection/Precedence.java) takes the room from them, a large projection waits about as long as its build would take, and a large shard is
+numbered at its second scan, not its seventeenth. That has been tested only at a small size.
+
 ## Left open
 
 - In an open loop, 100 joins a second took 2.3 of five contended cores, with a p99 of 183 ms. The target is 2.5 of eight, and 50 ms. It has not been run on a quiet machine.

@@ -20,6 +20,9 @@ record Precedence(
     /** A projection that takes less than one part in this many of a pool is not worth dropping for its room. */
     private static final int EVICTED_SHARE = 64;
 
+    private static final int HEAP_SHARE = 3;
+    private static final int TICKS_WITHOUT_HEAP = 60;
+
     /** Drops the largest projection that is idle or, for a join index, that has no origin. False if there is none worth dropping. */
     boolean evict(boolean forJoin) {
         Optional<Demand> largest = Stream.concat(plain.stream(), joined.stream())
@@ -63,8 +66,28 @@ record Precedence(
                 || joined.stream().anyMatch(demand -> demand.reads(field) && !demand.learner.isFull());
     }
 
+    /** No query can take their heap back. So all but the large join indices share a part of it, and beyond that the idlest go. */
+    private void boundHeap() {
+        record Held(Demand demand, long idleTicks, long bytes) {}
+        List<Held> all = Stream.concat(joined.stream().filter(index -> !index.isLarge()), plain.stream())
+                .flatMap(demand -> demand.keeper.projection().stream()
+                        .map(kept -> new Held(demand, demand.idleTicks(), kept.heapBytes())))
+                .sorted(Comparator.comparingLong(Held::idleTicks))
+                .toList();
+        long bytes = 0;
+        for (Held held : all) {
+            if (bytes > 0 && bytes + held.bytes() > workshop.cache().budgetBytes() / HEAP_SHARE) {
+                held.demand().keeper.rest(TICKS_WITHOUT_HEAP);
+                held.demand().drop();
+            } else {
+                bytes += held.bytes();
+            }
+        }
+    }
+
     /** About once a second. */
     void maintain() {
+        boundHeap();
         learners.stream()
                 .filter(learner -> !learner.isFull() && learner.ids().dictionary() != null)
                 .forEach(this::makeRoomFor);

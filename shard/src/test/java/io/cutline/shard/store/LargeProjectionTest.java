@@ -83,6 +83,23 @@ class LargeProjectionTest {
         }
     }
 
+    /** Each takes 0.7 MB of the heap for its keys. */
+    @Test
+    void projectionsThatTogetherTakeTooMuchHeapAreDroppedIdlestFirst() throws IOException {
+        try (OneShard one = loaded(ROWS, 3 << 20, 1 << 26)) {
+            var bySeqNo = new ScanSpec(
+                    List.of(Column.ID, Column.SHARD, Column.SEQ_NO), Expr.TRUE, MANY_KEYS.terms(), List.of(2));
+            scanFor(one, MANY_KEYS, 10);
+            scanFor(one, bySeqNo, 10);
+            long projected = one.store.projectedScans();
+
+            scanFor(one, MANY_KEYS, 1);
+            assertThat(one.store.projectedScans()).isEqualTo(projected);
+            scanFor(one, bySeqNo, 1);
+            assertThat(one.store.projectedScans()).isEqualTo(projected + 1);
+        }
+    }
+
     @Test
     void theArraysThatItReplacesGoThoughMemoryIsNotShort() throws IOException {
         try (OneShard one = loaded(ROWS, 1 << 26, 1 << 26)) {
