@@ -21,7 +21,8 @@ record Progress(
     Progress entering(Shard.Stamp stamp, long keepDeletesMillis) {
         LogClock now = clock.after(stamp.timeMillis());
         long expired = now.millis() - Math.max(TOMBSTONE_MILLIS, keepDeletesMillis);
-        return new Progress(stamp.logIndex(), maxSeqNo, documents, now, Math.max(expiredThroughMillis, expired), epochs);
+        return new Progress(
+                stamp.logIndex(), maxSeqNo, documents, now, Math.max(expiredThroughMillis, expired), epochs);
     }
 
     Progress afterWrite(int documentsAdded) {
