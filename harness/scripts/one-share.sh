@@ -80,7 +80,7 @@ step_export() {
 
 step_check() {
   local parts=8 part
-  bin/cutline bench parts --records "$dir/bench" divide "$parts" "${ANSWERS:-400}"
+  bin/cutline bench parts --records "$dir/bench" divide "$parts" "${ANSWERS:-400}" || return
   for ((part = 0; part < parts; part++)); do
     CUTLINE_TOOL_OPTS="-XX:MaxRAMPercentage=10 -XX:+UseParallelGC" \
       bin/cutline bench parts --records "$dir/bench/parts/$part" answer "$part/$parts" >/dev/null &

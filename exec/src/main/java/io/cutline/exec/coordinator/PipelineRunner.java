@@ -148,9 +148,11 @@ final class PipelineRunner {
         if (large.isPresent()) {
             return answersInParts(large.get(), out);
         }
-        Optional<Boolean> proved = top.flatMap(groups -> scans.numbered(physicalPlan, groups.untilSorted())
-                        .map(sorted -> groups.answer(runOf(sorted, groups.untilSorted()), scans, context, out)))
-                .orElse(Optional.of(false));
+        Optional<Pipeline> sorted = top.map(TopGroups::untilSorted);
+        Optional<NumberedJoinRun> bounded =
+                sorted.flatMap(first -> scans.numbered(physicalPlan, first).map(numbered -> runOf(numbered, first)));
+        Optional<Boolean> proved =
+                bounded.isPresent() ? top.orElseThrow().answer(bounded.get(), scans, context, out) : Optional.of(false);
         if (proved.isEmpty() || !(proved.get() || runOf(join.get(), pipeline).answer(context, out))) {
             return false;
         }

@@ -250,7 +250,7 @@ final class TagRewrite {
             NumberedJoin.Candidate candidate, IndexJoin.Match match, boolean byPlace, Filling filling, boolean isRead) {
         boolean spelled = filling.keepsKey || streams;
         List<Integer> output = new ArrayList<>(candidate.origin().spec().output());
-        Integer key = output.remove(candidate.originOutput());
+        Integer key = output.remove(/* index */ candidate.originOutput());
         if (spelled) {
             output.add(key);
         }
