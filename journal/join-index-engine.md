@@ -79,7 +79,7 @@ On `explosion`, with six nodes, 2,000,000 keys took 17 ms, and 2.8 s the first t
 | `rides` at 0.4, 25 joins a second on 4 busy cores: p50, p99, cores | 14.2 ms, 68 ms, 1.6 | 13.8 ms, 37 ms, 1.3 |
 | `helpdesk`, likewise | 12.3 ms, 51 ms, 1.8 | 10.0 ms, 28 ms, 1.1 |
 
-Those builds differ in storage and writes too. So `standard` is slower in its median, in the kinds that go by numbers.
+Those builds differ in storage and writes too. So `standard` is slower in its median, in the kinds that go by numbers. Beside writes, a profile of `spend` has more time in the slabs' unmerged rows than in their runs.
 
 **Not timed by themselves:** summing runs of rows at once, the handwritten codec of a set, the three limits above, and exports in parts.
 

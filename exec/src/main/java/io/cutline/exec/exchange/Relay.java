@@ -49,7 +49,7 @@ public final class Relay {
     private final ExchangeManager exchanges;
     private final ExchangeManager.LocalWorker local;
     private final Executor merging;
-    private final Supplier<Memory> accounts;
+
     private final long pageBytes;
     private final FragmentCache<Held> kept;
 
@@ -63,7 +63,7 @@ public final class Relay {
         this.exchanges = exchanges;
         this.local = local;
         this.merging = merging;
-        this.accounts = accounts;
+
         this.pageBytes = pageBytes;
         kept = new FragmentCache<>(
                 request -> hold(request, accounts.get().within(request.memoryLimit())), exchanges.scheduler::nanoTime);
