@@ -108,7 +108,8 @@ public final class Node implements AutoCloseable {
         var views = new ViewEngine(engine, host, ViewSettings.in(cluster.memory()), cuts::keep, meters);
         sessions =
                 new SqlService(cluster.catalog(), cuts, views, cluster.detours(), queryThread, InstantSource.system());
-        warmUp = new WarmUp(sessions, config.data().resolve("queries"));
+        warmUp = new WarmUp(
+                sessions, cluster.shardStore().joinIndices(), config.data().resolve("queries"));
     }
 
     /**

@@ -4,6 +4,7 @@ import io.cutline.cluster.ClusterNode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.raft.CheckedFile;
+import io.cutline.shard.join.JoinIndices;
 import io.cutline.sql.session.QueryReplay;
 import io.cutline.sql.session.RecentQueries;
 import io.cutline.sql.session.RecentQueries.Samples;
@@ -24,6 +25,12 @@ final class WarmUp implements AutoCloseable {
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration SAVE_EVERY = Duration.ofSeconds(30);
 
+    /** While no other node takes clients, each second of the replay is one of an outage. */
+    private static final Duration REPLAY_IN_AN_OUTAGE = Duration.ofSeconds(4);
+
+    private static final Rpc<Rpc.Empty, Boolean> IS_OVER =
+            Rpc.of("sql.warm", Rpc.Lane.QUERY, Rpc.Empty.class, Boolean.class);
+
     /** Every node of a large cluster may be a seed. */
     private static final int SEEDS_ASKED = 7;
 
@@ -37,9 +44,12 @@ final class WarmUp implements AutoCloseable {
     private final SqlService sql;
     private final RecentQueries recent;
     private final Path file;
+    private final JoinIndices joinIndices;
     private Samples saved = Samples.NONE;
+    private volatile boolean over;
 
-    WarmUp(SqlService sql, Path file) {
+    WarmUp(SqlService sql, JoinIndices joinIndices, Path file) {
+        this.joinIndices = joinIndices;
         this.sql = sql;
         this.file = file;
         recent = sql.recentQueries();
@@ -48,6 +58,7 @@ final class WarmUp implements AutoCloseable {
     /** In a new cluster there is nothing to replay, and this takes no time. */
     void run(ClusterNode cluster, List<String> seeds) {
         cluster.transport().serve(QueryReplay.RECENT, (_, _) -> CompletableFuture.completedFuture(recent.samples()));
+        cluster.transport().serve(IS_OVER, (_, _) -> CompletableFuture.completedFuture(over));
         Samples own = takeSaved();
         if (own.equals(REPLAYING)) {
             LOG.warn("not warming up, since this node ended while it last did");
@@ -55,32 +66,43 @@ final class WarmUp implements AutoCloseable {
             recent.adopt(own);
             warmUp(cluster, seeds);
         }
+        over = true;
         save();
         thread.repeat(SAVE_EVERY, this::save);
     }
 
     private void warmUp(ClusterNode cluster, List<String> seeds) {
-        seeds.stream()
-                .limit(SEEDS_ASKED)
-                .map(seed -> cluster.transport()
-                        .callAddress(seed, QueryReplay.RECENT, Rpc.Empty.INSTANCE, ASK_TIMEOUT)
-                        .exceptionally(_ -> Samples.NONE))
-                .toList()
-                .forEach(reply -> recent.adopt(reply.join()));
+        var warm = ask(cluster, seeds, IS_OVER, false);
+        ask(cluster, seeds, QueryReplay.RECENT, Samples.NONE).forEach(reply -> recent.adopt(reply.join()));
         Samples samples = recent.samples();
         if (samples.traffic() > 0) {
             save(REPLAYING);
-            replay(cluster, samples.timeToReplay());
+            replay(cluster, samples.timeToReplay(), warm.stream().anyMatch(CompletableFuture::join));
         }
     }
 
-    private void replay(ClusterNode cluster, Duration patience) {
+    private static <T> List<CompletableFuture<T>> ask(
+            ClusterNode cluster, List<String> seeds, Rpc<Rpc.Empty, T> question, T ifSilent) {
+        return seeds.stream()
+                .limit(SEEDS_ASKED)
+                .map(seed -> cluster.transport()
+                        .callAddress(seed, question, Rpc.Empty.INSTANCE, ASK_TIMEOUT)
+                        .exceptionally(_ -> ifSilent))
+                .toList();
+    }
+
+    private void replay(ClusterNode cluster, Duration patience, boolean othersServe) {
         long startNanos = thread.nanoTime();
         boolean joined = cluster.joined()
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
-        int answered = joined ? sql.replay(QueryReplay.LONGEST.minusNanos(thread.nanoTime() - startNanos)) : 0;
+        int answered = joined
+                ? sql.replay(
+                        QueryReplay.LONGEST.minusNanos(thread.nanoTime() - startNanos),
+                        othersServe ? QueryReplay.LONGEST : REPLAY_IN_AN_OUTAGE,
+                        joinIndices::areSavedOnesReady)
+                : 0;
         LOG.info(
                 "warmed up on {} recent queries in {} ms",
                 answered,

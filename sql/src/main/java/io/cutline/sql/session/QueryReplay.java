@@ -1,5 +1,6 @@
 package io.cutline.sql.session;
 
+import com.google.common.collect.Comparators;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +57,8 @@ public final class QueryReplay {
     private final SqlService.Host host;
     private final long limitNanos;
     private final Duration timeToReplay;
+    private final Duration timeOnceReady;
+    private final BooleanSupplier isReady;
     private final AtomicInteger answered = new AtomicInteger();
 
     /** Those that no thread is running. */
@@ -62,13 +66,17 @@ public final class QueryReplay {
             new PriorityQueue<>(Comparator.comparingLong(Shape::spentNanos).thenComparingInt(Shape::runs));
 
     private int runsLeft;
-    private volatile long sinceNanos;
+    private boolean wasReady;
+    private volatile long endNanos;
 
-    QueryReplay(SqlService.Host host, Samples samples, Duration limit) {
+    QueryReplay(
+            SqlService.Host host, Samples samples, Duration limit, Duration mostOnceReady, BooleanSupplier isReady) {
         this.host = host;
+        this.isReady = isReady;
         timeToReplay = samples.timeToReplay();
-        sinceNanos = host.scheduler().nanoTime();
-        limitNanos = sinceNanos + limit.toNanos();
+        timeOnceReady = Comparators.min(timeToReplay, mostOnceReady);
+        limitNanos = after(limit);
+        endNanos = after(timeToReplay);
         runsLeft = Math.max(samples.traffic(), samples.all().size());
         samples.all().stream()
                 .collect(Collectors.groupingBy(Sample::shape))
@@ -118,10 +126,7 @@ public final class QueryReplay {
                 // One batch is enough, however long the answer.
                 session.execute(query, Lists.map(sample.parameters(), Expr.Literal::value))
                         .next();
-                if (answered.incrementAndGet() == 1) {
-                    // A cluster that is still starting answers nothing, so the time until now has warmed nothing.
-                    sinceNanos = host.scheduler().nanoTime();
-                }
+                noteAnswer();
                 return true;
             } catch (CutlineException e) {
                 LOG.debug("A query failed when it was replayed", e);
@@ -134,9 +139,21 @@ public final class QueryReplay {
         return false;
     }
 
+    /** A cluster that is still starting answers nothing, or not as it will, so the time until then has warmed little. */
+    private synchronized void noteAnswer() {
+        answered.incrementAndGet();
+        if (!wasReady) {
+            wasReady = isReady.getAsBoolean();
+            endNanos = after(wasReady ? timeOnceReady : timeToReplay);
+        }
+    }
+
+    private long after(Duration time) {
+        return host.scheduler().nanoTime() + time.toNanos();
+    }
+
     private long leftMillis() {
         long nowNanos = host.scheduler().nanoTime();
-        return TimeUnit.NANOSECONDS.toMillis(
-                Math.min(limitNanos - nowNanos, sinceNanos + timeToReplay.toNanos() - nowNanos));
+        return TimeUnit.NANOSECONDS.toMillis(Math.min(limitNanos - nowNanos, endNanos - nowNanos));
     }
 }

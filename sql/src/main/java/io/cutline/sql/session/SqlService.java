@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** SQL for one node. It holds no resource but idle threads, which end by themselves. */
 public final class SqlService implements Sessions {
@@ -91,8 +92,12 @@ public final class SqlService implements Sessions {
         return host.recent();
     }
 
-    /** Runs a {@link QueryReplay} of the recent queries, and says how many were answered. */
-    public int replay(Duration limit) {
+    /**
+     * Runs a {@link QueryReplay} of the recent queries, and says how many were answered.
+     *
+     * @param isReady whether the node has what it had saved for its queries
+     */
+    public int replay(Duration limit, Duration mostOnceReady, BooleanSupplier isReady) {
         // Replayed queries are not noted, or they would never grow old.
         Host unnoted = new Host(
                 host.catalog(),
@@ -106,6 +111,6 @@ public final class SqlService implements Sessions {
                 new Activity(host.scheduler()::nanoTime, host.clock()),
                 host.everywhere(),
                 host.caller());
-        return new QueryReplay(unnoted, host.recent().samples(), limit).run();
+        return new QueryReplay(unnoted, host.recent().samples(), limit, mostOnceReady, isReady).run();
     }
 }
