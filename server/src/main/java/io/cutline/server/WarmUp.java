@@ -25,12 +25,6 @@ final class WarmUp implements AutoCloseable {
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration SAVE_EVERY = Duration.ofSeconds(30);
 
-    /** While no other node takes clients, each second of the replay is one of an outage. */
-    private static final Duration REPLAY_IN_AN_OUTAGE = Duration.ofSeconds(4);
-
-    private static final Rpc<Rpc.Empty, Boolean> IS_OVER =
-            Rpc.of("sql.warm", Rpc.Lane.QUERY, Rpc.Empty.class, Boolean.class);
-
     /** Every node of a large cluster may be a seed. */
     private static final int SEEDS_ASKED = 7;
 
@@ -46,7 +40,6 @@ final class WarmUp implements AutoCloseable {
     private final Path file;
     private final JoinIndices joinIndices;
     private Samples saved = Samples.NONE;
-    private volatile boolean over;
 
     WarmUp(SqlService sql, JoinIndices joinIndices, Path file) {
         this.joinIndices = joinIndices;
@@ -58,7 +51,6 @@ final class WarmUp implements AutoCloseable {
     /** In a new cluster there is nothing to replay, and this takes no time. */
     void run(ClusterNode cluster, List<String> seeds) {
         cluster.transport().serve(QueryReplay.RECENT, (_, _) -> CompletableFuture.completedFuture(recent.samples()));
-        cluster.transport().serve(IS_OVER, (_, _) -> CompletableFuture.completedFuture(over));
         Samples own = takeSaved();
         if (own.equals(REPLAYING)) {
             LOG.warn("not warming up, since this node ended while it last did");
@@ -66,32 +58,26 @@ final class WarmUp implements AutoCloseable {
             recent.adopt(own);
             warmUp(cluster, seeds);
         }
-        over = true;
         save();
         thread.repeat(SAVE_EVERY, this::save);
     }
 
     private void warmUp(ClusterNode cluster, List<String> seeds) {
-        var warm = ask(cluster, seeds, IS_OVER, false);
-        ask(cluster, seeds, QueryReplay.RECENT, Samples.NONE).forEach(reply -> recent.adopt(reply.join()));
+        seeds.stream()
+                .limit(SEEDS_ASKED)
+                .map(seed -> cluster.transport()
+                        .callAddress(seed, QueryReplay.RECENT, Rpc.Empty.INSTANCE, ASK_TIMEOUT)
+                        .exceptionally(_ -> Samples.NONE))
+                .toList()
+                .forEach(reply -> recent.adopt(reply.join()));
         Samples samples = recent.samples();
         if (samples.traffic() > 0) {
             save(REPLAYING);
-            replay(cluster, samples.timeToReplay(), warm.stream().anyMatch(CompletableFuture::join));
+            replay(cluster, samples.timeToReplay());
         }
     }
 
-    private static <T> List<CompletableFuture<T>> ask(
-            ClusterNode cluster, List<String> seeds, Rpc<Rpc.Empty, T> question, T ifSilent) {
-        return seeds.stream()
-                .limit(SEEDS_ASKED)
-                .map(seed -> cluster.transport()
-                        .callAddress(seed, question, Rpc.Empty.INSTANCE, ASK_TIMEOUT)
-                        .exceptionally(_ -> ifSilent))
-                .toList();
-    }
-
-    private void replay(ClusterNode cluster, Duration patience, boolean othersServe) {
+    private void replay(ClusterNode cluster, Duration patience) {
         long startNanos = thread.nanoTime();
         boolean joined = cluster.joined()
                 .thenApply(_ -> true)
@@ -99,9 +85,7 @@ final class WarmUp implements AutoCloseable {
                 .join();
         int answered = joined
                 ? sql.replay(
-                        QueryReplay.LONGEST.minusNanos(thread.nanoTime() - startNanos),
-                        othersServe ? QueryReplay.LONGEST : REPLAY_IN_AN_OUTAGE,
-                        joinIndices::areSavedOnesReady)
+                        QueryReplay.LONGEST.minusNanos(thread.nanoTime() - startNanos), joinIndices::areSavedOnesReady)
                 : 0;
         LOG.info(
                 "warmed up on {} recent queries in {} ms",

@@ -1,6 +1,5 @@
 package io.cutline.sql.session;
 
-import com.google.common.collect.Comparators;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
@@ -57,7 +56,6 @@ public final class QueryReplay {
     private final SqlService.Host host;
     private final long limitNanos;
     private final Duration timeToReplay;
-    private final Duration timeOnceReady;
     private final BooleanSupplier isReady;
     private final AtomicInteger answered = new AtomicInteger();
 
@@ -69,12 +67,10 @@ public final class QueryReplay {
     private boolean wasReady;
     private volatile long endNanos;
 
-    QueryReplay(
-            SqlService.Host host, Samples samples, Duration limit, Duration mostOnceReady, BooleanSupplier isReady) {
+    QueryReplay(SqlService.Host host, Samples samples, Duration limit, BooleanSupplier isReady) {
         this.host = host;
         this.isReady = isReady;
         timeToReplay = samples.timeToReplay();
-        timeOnceReady = Comparators.min(timeToReplay, mostOnceReady);
         limitNanos = after(limit);
         endNanos = after(timeToReplay);
         runsLeft = Math.max(samples.traffic(), samples.all().size());
@@ -144,7 +140,7 @@ public final class QueryReplay {
         answered.incrementAndGet();
         if (!wasReady) {
             wasReady = isReady.getAsBoolean();
-            endNanos = after(wasReady ? timeOnceReady : timeToReplay);
+            endNanos = after(timeToReplay);
         }
     }
 

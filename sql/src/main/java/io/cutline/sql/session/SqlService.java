@@ -97,7 +97,7 @@ public final class SqlService implements Sessions {
      *
      * @param isReady whether the node has what it had saved for its queries
      */
-    public int replay(Duration limit, Duration mostOnceReady, BooleanSupplier isReady) {
+    public int replay(Duration limit, BooleanSupplier isReady) {
         // Replayed queries are not noted, or they would never grow old.
         Host unnoted = new Host(
                 host.catalog(),
@@ -111,6 +111,6 @@ public final class SqlService implements Sessions {
                 new Activity(host.scheduler()::nanoTime, host.clock()),
                 host.everywhere(),
                 host.caller());
-        return new QueryReplay(unnoted, host.recent().samples(), limit, mostOnceReady, isReady).run();
+        return new QueryReplay(unnoted, host.recent().samples(), limit, isReady).run();
     }
 }

@@ -43,7 +43,7 @@ class QueryReplayTest {
     private int replay(Duration first, Duration eachOther) {
         returning.whileBinding =
                 () -> returning.nanoTime += (returning.queries.isEmpty() ? first : eachOther).toNanos();
-        return service.replay(QueryReplay.LONGEST, QueryReplay.LONGEST, () -> true);
+        return service.replay(QueryReplay.LONGEST, () -> true);
     }
 
     @Test
@@ -69,10 +69,10 @@ class QueryReplayTest {
     }
 
     @Test
-    void aShortReplayCountsFromWhenTheNodeIsReady() {
-        service.recentQueries().adopt(after(100, ofSeconds(1)));
+    void theReplayCountsFromWhenTheNodeIsReady() {
+        service.recentQueries().adopt(after(100, ofMillis(40)));
         returning.whileBinding = () -> returning.nanoTime += ofSeconds(1).toNanos();
-        assertThat(service.replay(QueryReplay.LONGEST, ofSeconds(4), () -> returning.queries.size() >= 6))
+        assertThat(service.replay(QueryReplay.LONGEST, () -> returning.queries.size() >= 6))
                 .isEqualTo(10);
     }
 
@@ -87,7 +87,7 @@ class QueryReplayTest {
         service.recentQueries().adopt(after(3, ofMillis(1)));
         List<Priority> priorities = new CopyOnWriteArrayList<>();
         returning.whileBinding = () -> priorities.add(CpuScheduler.inheritedPriority());
-        service.replay(ofSeconds(1), QueryReplay.LONGEST, () -> true);
+        service.replay(ofSeconds(1), () -> true);
         assertThat(priorities).hasSize(3).containsOnly(Priority.BACKGROUND);
     }
 }

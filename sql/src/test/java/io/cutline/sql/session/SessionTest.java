@@ -272,14 +272,13 @@ class SessionTest {
         returning.drop("buyers");
         SqlService its = returning.service();
         its.recentQueries().adopt(samples);
-        assertThat(its.replay(Duration.ofHours(1), QueryReplay.LONGEST, () -> true))
-                .isPositive();
+        assertThat(its.replay(Duration.ofHours(1), () -> true)).isPositive();
         assertThat(returning.queries.stream()
                         .map(query -> query.params().getFirst().value().toString())
                         .distinct())
                 .containsExactlyInAnyOrder("7", "open");
         assertThat(returning.holdsNothing()).isTrue();
-        assertThat(its.replay(Duration.ZERO, QueryReplay.LONGEST, () -> true)).isZero();
+        assertThat(its.replay(Duration.ZERO, () -> true)).isZero();
     }
 
     @Test
@@ -303,8 +302,7 @@ class SessionTest {
 
         SqlService returning = new FakeNode().service();
         returning.recentQueries().adopt(QueryReplay.RECENT.reply().decode(older));
-        assertThat(returning.replay(Duration.ofHours(1), QueryReplay.LONGEST, () -> true))
-                .isZero();
+        assertThat(returning.replay(Duration.ofHours(1), () -> true)).isZero();
     }
 
     @Test
@@ -317,8 +315,7 @@ class SessionTest {
         assertThat(samples.all()).hasSize(1 + 8);
 
         node.now = node.now.plus(Duration.ofHours(23));
-        assertThat(service.replay(Duration.ofHours(1), QueryReplay.LONGEST, () -> true))
-                .isEqualTo(101);
+        assertThat(service.replay(Duration.ofHours(1), () -> true)).isEqualTo(101);
         node.now = node.now.plus(Duration.ofHours(2));
         service.recentQueries().adopt(samples);
         assertThat(service.recentQueries().samples().all()).isEmpty();
