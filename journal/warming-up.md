@@ -80,3 +80,21 @@ keeps the cache in the folder of the jars, which never change, under a name for 
 
 Replay, the ahead-of-time cache, and the warm set of columns in each commit. The drill is gone, and so is the planning of three made-up queries at each start.
 Without a cache, a node loads its classes in the background instead. An idle node's first join took 111 and 133 ms with that planning, 227 and 234 with nothing, 124 and 159 with the classes loaded, and 46 and 54 with the cache.
+
+## Flags at a restart, and ports within 10 s
+
+The aim became open ports within 10 s, and a p99 of 500 ms in the 10 s after. We ended the replay 8.5 s after the JVM's start, and tried the flags on the reference set-up, with the engine of 886b2548. Three runs each, on a host whose noise was large.
+
+| after a restart of all nodes | queries replayed by a node | p99 of the first 10 s, ms |
+| --- | --- | --- |
+| both flags, and classes initialised first | 0, 0, 8 | 2,363, 2,298, 1,627 |
+| both flags | 8, 5, 0 | 2,273, 1,598, refusals |
+| `AOTCompileEagerly` alone | 0, 10, 66 | 5,545, 2,217, 389 |
+| `SkipTier2IfPossible` alone | 5, 17, 0 | 5,866, 1,636, refusals |
+| neither | 10, 26, 16 | 5,476, 985, 1,746 |
+| neither, and no replay | | refusals, 4,075, 3,076 |
+
+**No choice of flags meets the aim, and none is better beyond the noise.** We had expected the flags to be the cause. A node needs some 7 s to join, open its shards and build what the first queries read, so next to nothing is replayed.
+A node that has run before now starts with neither flag, which spares it up to 5 s of initialising classes. After a first load they still pay: 2,789, 2,271 and 1,282 ms with them, and 3,729, 2,681 and 2,523 without.
+
+The replay's time counts from when the saved join indices are back. e9ef3c1b also cut it to 4 s while no other node takes clients. That was taken out untimed, since the table shows what a short replay costs.
