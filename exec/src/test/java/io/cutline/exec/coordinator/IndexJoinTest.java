@@ -150,6 +150,22 @@ class IndexJoinTest {
         }
     }
 
+    @Test
+    void aNodeThatDiesOnceItsNumbersHaveArrivedIsNotNeededToSpellThem() throws IOException {
+        start(TestCluster.SETTINGS);
+        AtomicBoolean died = new AtomicBoolean();
+        cluster.network.watchRequests((node, request) -> {
+            if (request.getClass().getEnclosingClass() == Spellers.class && !died.getAndSet(true)) {
+                cluster.network.kill(node);
+            }
+        });
+        try (Execution execution = cluster.start("n3", count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)))) {
+            assertThat(TestCluster.rows(execution))
+                    .containsExactly(List.of((long) joinedOrders(Kind.INNER).size()));
+            assertThat(died).isTrue();
+        }
+    }
+
     /** It happens at a request that begins inside the rows of the hot key. */
     @ParameterizedTest
     @CsvSource({"INNER, WORKER_DIES", "SEMI, WORKER_DIES", "INNER, EVERY_WORKER_DECLINES", "SEMI, EVERY_WORKER_DECLINES"
