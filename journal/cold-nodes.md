@@ -31,7 +31,7 @@ Four versions were wrong.
 3. **Taking any refusal for a flood** (47733daf). With seed 715 a node that was short of cores began to refuse after 90 s, we suppose when its compiler rested, and went on for 40 s although it was cold again: 1,324 refusals.
    Its clients were a dozen connections, which a refusal only makes ask again. So few queries now start no flood, and are excused for 10 s longer.
 4. **Excusing those few for a minute** (3a74778). Seed 715 passed so, in a shortened run. But a flood of very heavy queries is also few for a long time: on four busy cores that served two a second, 75 of 267 got no answer in 10 s.
-   With 10 s, seed 715 may well be refused again, since its load was beyond that machine for minutes. It has since passed, but on [machines where the older nodes pass too](../docs/promises.md#the-latest-runs).
+   With 10 s, seed 715 may well be refused again, since its load was beyond that machine for minutes. It has since passed, but on [machines where the older nodes pass too](promise-runs.md#the-latest-runs).
 
 **Still so:** on six slow machines of 4 cores, one node refused 389 joins in the first seconds after the load, when its 150 connections passed the bound. The check does not judge those seconds.
 

@@ -155,7 +155,7 @@ An outside check of c8af770 found lost writes and outages that this one had pass
 - **The judge expected the bug.** It dropped the NULLs from rows before comparing them, and no document had a field before it was mapped.
 - **Promise 8 was judged by status and not by time,** and no statement was hungry for memory.
 
-[docs/promises.md](../docs/promises.md#the-longer-faults) shows each new fault failing on those nodes. This time the new faults joined the usual
+[docs/promises.md](promise-runs.md#the-longer-faults) shows each new fault failing on those nodes. This time the new faults joined the usual
 shuffle, since a check that passes by default on nodes known to be wrong is worth less than old seeds. A seed from before no longer deals the same order.
 
 The relay's old delay holds up one read after another, so that bytes wait between once and twice as long. That is too vague for a window of

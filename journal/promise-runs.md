@@ -1,7 +1,76 @@
-# Earlier checks of every promise
+# The checks of every promise
 
-The ids are those of [the list](../repro/promises.md), which has the latest results. It had 69 promises at f5f98ea, and a second reading of the same documents added Q14 to Q16, M6, O19 to O21 and S8.
+The ids are those of [the list](../repro/promises.md). It had 69 promises at f5f98ea, and a second reading of the same documents added Q14 to Q16, M6, O19 to O21 and S8.
 The known issues that are named here are those of ba9da66c. The scripts are in `repro/`.
+
+## The check of the join index and format 6
+
+No run found a lost write, a wrong answer or a torn cut. All nodes were untrained, with `-XX:TieredStopAtLevel=1` and `-Dcutline.cores=2`, or 1 among 18. A run had three cores, its clients included, unless its row says otherwise.
+The machine was busy. *Forced* is `cutline.projections` and `cutline.key_numbers` both `on`. *Later* is the code of a quarter of an hour after fb17be11. Each control ran once.
+
+| seed | on | arguments of `promise_check.py` | result |
+| --- | --- | --- | --- |
+| 10101 | 2bbd902b | projections on; `--faults kill@leader,power-all,old-disk,power-all-lagging,empty-disk,stale-wiped-down --seconds 8 --load .1 --beside schema`, and two faults that it did not reach | **O3**: an index made 3 s after the old disk was copied stayed red, as in seed 501. 29,795 writes, 3,990 answers |
+| 10102 | 2bbd902b | forced; `--faults kill@leader,sigterm-all,power@leader,power-all-old,corrupt,snapshot --seconds 8 --load .1 --beside features` | ok. 37,758 writes, 4,314 answers. The judge caught all 25 ways of doctoring this record |
+| 10103 | later | projections off; `--earlier` ba9da66c `--faults upgrade:1,stale-wiped-down,old-disk,full-disk --seconds 8 --load .1` | ok. 10,270 writes, 1,305 answers |
+| 10104 | fb17be11 | `--faults heavy-query,stalled-clients,query-flood,write-flood,mixed-flood,power-all --seconds 10 --load .1` | **P9**: a p99 of 4.1 s in the flood of queries, and 57 of 82 bulks a second in the mixed one. The plain one had 47 of 65 |
+| 10104 | 886b2548 | only `query-flood,mixed-flood` | **P9**: just over 4.0 s. The mixed flood passed, with 34 of 31 |
+| 10105 | fb17be11 | both at random, five cores; `--nodes 5 --heap 768m --faults kill@assembler,power-all,partition@leader,old-disk,pause@assembler,empty-disk,power-all-lagging,hung-disk@leader,woken --seconds 8 --load .06 --beside features` | ok. 46,414 writes, 4,999 answers. The oldest cut was 2.7 s |
+| 10110 to 10112 | fb17be11 | all eight stories | ok |
+
+Seed 10118 had six cores and `--nodes 18 --heap 512m --faults kill@assembler --seconds 8 --load .02`. That is more than they carry: each node's pulse alone sends two bulks and two joins a second, whatever `--load` says.
+All four runs broke P4, P6 and O18, and had old cuts before the kill. **The new code is the worse, whether or not the index is forced, and the cause is not known.** Here it uses the timings of small nodes.
+
+| on | | p99 of `age_ms` while healthy | oldest cut | failed queries | well after |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 886b2548 | forced | 14 s | 9.8 s beside the kill | 0 | 39 s |
+| later | forced | 20 s | 30 s | 321 | 144 s |
+| later | defaults | 20 s | 30 s | 274 | 144 s |
+| fb17be11 | forced, `--beside features`, beside a story | 21 s | 30 s | about 1,000 | not in 180 s, so its partition and power loss were not dealt |
+
+| seed | on | arguments of `bin/cutline check` | result |
+| --- | --- | --- | --- |
+| 10201 | 2bbd902b | forced; `--cache both --beside transactions,cursors,versions,schema,lines --write-rate 300 --join-rate 5 --warmup 20 --faults kill,empty-disk,old-disk,corrupt-file,pause,partition,kill-all-lose-disk,stale-wiped-down,lost-shard` | **P4**: 3.7 s. **P6**: 150 times, with refusals and a cut of 5.8 s. The cores were saturated. 213,021 writes, 2,698 joins |
+| 10201 | 886b2548 | forced; only `kill`, and no `lines` | **P6**: twice. The slowest join took 3.3 s |
+| 10201 | fb17be11 | the same | **P6**: 12 times. 6.9 s |
+| 10201 | later | the same, with nothing forced | no violation. 0.6 s |
+| 644653457 | later | `--faults kill,kill-all,empty-disk,kill-all-lose-disk`, on four cores of its own. It had broken P4 and P6 on busy ones | no violation. Writes stalled 0.8 s |
+
+- **W18** was checked once by hand, with 3,682 oddly spelled documents. Their bytes and rows were the same before and after a flush and a restart.
+- **A power cut soon after a save loses the saved join index,** since its small files are not synced. Seed 10102 had 21 such. Each was noticed, and cost only time.
+- **A wrong guess:** peers called a restarted node dead for 20 s. `bin/cutline check` opens its relay only once the node serves, so connections really were refused.
+
+## The check of a13ffeaa and 5c35375c
+
+Every node was its own process, under load. `promise_check.py` really loses packets and unsynced writes. **No run found a lost write, a wrong answer or a torn cut.**
+Each cluster shared its cores with its clients, on a busy machine, so results that are only about time may be the machine's. A promise with a bug in the README's
+[known issues](../README.md#known-issues) is broken, whatever these runs showed.
+
+| id | result |
+| --- | --- |
+| **P4** | **Missed** on five nodes, on 18, and in seed 9201. Held on three nodes in seed 9102, with a p99 of 1.1 s |
+| **P6**, **Q9**, **O20** | **Broken** on 18 nodes with eight saturated cores, by old cuts and refused queries. They held on three and five nodes |
+| O3 | Held, but that seed 9101 needed an operator |
+| B1, B3, B4, P1 to P3, P5, W1 to W11, Q1 to Q8, Q11, Q13, M1 to M3 | Held |
+| P7, P8, W15, Q12, Q17 (cursors), M4, O1, O6, O11 to O13, O27 (`import`) | Held, in one or a few faults each |
+| O22, O23, O25 | Held in staged restarts, moves, overrides and upgrades of one to five nodes, with few documents. On two nodes a clean stop was not noted, which is mended |
+| The rest | Not checked in these runs |
+
+All had `-XX:TieredStopAtLevel=1`, `-Dcutline.cores=2` and four cores, unless the row says otherwise. Seeds 9101 to 9105 also had `-Dcutline.view_eager=true`.
+
+| seed | on | arguments of `promise_check.py` | result |
+| --- | --- | --- | --- |
+| 9101 | a13ffeaa | `--faults metadata-loss --seconds 10 --load .12 --beside schema`, and ten faults that it did not reach | A client deleted an index before the given-up nodes were back, so they [waited for `rejoin`](../docs/operations.md#two-histories), which the fault did not run. It was stopped unjudged. On 5c35375c the fault runs that command, and said ok by itself |
+| 9102 | a13ffeaa | `--faults full-disks,old-disk,power-all-lagging,clocks,pause-all,hung-disk@leader,thin,sigterm-all,births,forgotten,replicas --seconds 10 --load .12 --beside schema` | ok, with 46,627 acknowledged writes and 6,446 answers |
+| 9105 | a13ffeaa | `--nodes 5 --heap 768m --faults kill@assembler,power-all,partition@assembler,woken,struck-drain --seconds 8 --load .06 --beside schema` | **P4**: 1.8 s. 37,838 writes and 4,967 answers. ba9da66c was dealt only the first fault, and had 1.0 s |
+| 9118 | 5c35375c | `--nodes 18 --heap 512m --faults kill@assembler,partition@assembler,power-all --seconds 8 --load .03`, untrained, with `cutline.cores=1`, on eight cores and later twelve | **P4**: 5.2 s. **Q9**: 17 queries refused while healthy. **P6**: beside the kill, a cut of 15.8 s and 13 failed queries. Beside the partition the oldest was 2.6 s. 58,862 writes and 7,262 answers |
+
+`bin/cutline check` had `--cache both --beside transactions,cursors,versions,schema,tools --write-rate 300 --join-rate 5`.
+
+| seed | on | arguments | result |
+| --- | --- | --- | --- |
+| 9201 | a13ffeaa | `-Dcutline.key_numbers=on --faults kill,pause,partition,empty-disk,old-disk,lost-shard,kill-all-lose-disk,stale-wiped-down` | **P4**: 4.0 s, on cold nodes after the last fault. 158,221 writes, and 2,198 joins replayed |
+| 9202 | 5c35375c | `--faults kill` | no violation |
 
 ## Where the documents weakened a promise
 
@@ -272,3 +341,254 @@ The sets have grown since, so the faults are written out.
 | 42 | `--faults mixed-flood,single-flood --load .3` |
 | 43 * | `--faults cold@assembler --load .3` |
 | 44 | `--faults pause@assembler,old-disk,power,recreate,sigterm@leader --seconds 6 --load .5 --beside schema` |
+
+## The runs of `bin/cutline check` up to 60c5446
+
+The runs of the whole check, in order within each table. Those of `FaultCheckTest`, and a few that the journals of single parts
+report, are left out. Writes are those acknowledged in bulks. Answers are probe answers, which are all checked, plus the joins that were replayed.
+The [journal](fault-check.md) has what is known of the cause of each violation, and any fix.
+
+### The latest runs
+
+**The last whole pass had the nodes of 60c5446. It found no wrong answer, no torn cut, and no write that was lost or applied twice. Of its 17 runs, one broke promise 6.**
+What is open:
+
+- **Promise 6, under heavy loss.** On six machines at full load, with 40% of one node's packets lost, a cut aged 5.5 s, where 5 are allowed (seed 512). No query failed. That node's
+  groups got new leaders only after 5.8 s. Such a node now [loses its leads sooner](bug-42-lossy-node.md), and six nodes on one machine, at a twentieth of the writes, had 3.0 s. The run on six machines has not been repeated. The same fault kept the promise with seeds 210 and 412.
+- **Promise 9, in a flood of writes.** It was broken once in those five runs (seed 230 on 00d821c), and [still misses that rate](bug-43-floods-of-writes.md). They served 273 to 310 bulks/s,
+  which was 61 to 93% of the capacity that each had measured, against a limit of 70%.
+- **Promise 6, on cold nodes that are short of CPU,** was broken by refusals with seeds 223 and 302. Since 95317f8 each has passed twice of twice, which is little evidence.
+- A node with a heap of 1 GB has [run out of memory](memory-pool.md) under the fuzzer's hungry statements, though in none of these runs.
+
+**Six machines** of 4 cores with 4 GB heaps, and one of 8 for the clients: `standard`, 300 joins/s on 900 connections, and 20,000 writes/s. They were virtual, and their traffic
+went through tunnels. With seed 210, each network fault lasted 40 s.
+
+| commit | seed | faults | writes | answers | violations |
+| --- | --- | --- | --- | --- | --- |
+| 7789aef | 210 | a broken link to the assembler; 1.2 s of delay; 40% loss; 10 Mbit/s; a partition; clock steps of hours; power loss on the assembler; power loss on all, with one disk wiped | 16,497,915 | 61,277 + 240,955 | none |
+| 00d821c | 412 | the same, for 35 s each | 9,486,946 | 33,806 + 138,532 | none |
+| 60c5446 | 512 | the same as seed 412 | 9,283,118 | 34,273 + 140,551 | **6: a cut of 5,512 ms, under 40% loss** |
+
+Over the seven faults of one node in each run, writes stalled for at most 2.6, 2.0 and 1.9 s, the oldest cut was 3.1, 3.8 and 5.5 s old, and the slowest join on another node took 705, 573 and 625 ms.
+The cluster was well 54, 35 and 35 s after the power loss on all.
+
+**One machine**: `small` on three nodes, 20 joins/s and 2,000 writes/s, each run on a quiet machine of 8 cores. Every join was replayed. *Short* is the first twenty faults that
+`--help` lists, from `kill` to `storm`. *Beside* is `--beside transactions,schema --cache both`.
+
+| commit | seed | faults | writes | answers | violations |
+| --- | --- | --- | --- | --- | --- |
+| 7789aef | 200 | beside: short | 832,842 | 14,203 + 8,129 | none |
+| 7789aef | 201 | strained: short | 712,390 | 11,213 + 7,574 | none |
+| 7789aef | 202 | `delay-sweep@leader` | 978,554 | 15,222 + 9,040 | none |
+| 7789aef | 203 | `delay-sweep@assembler` | 885,739 | 15,032 + 9,056 | none |
+| 7789aef | 204 | beside: `slow-assembler`, `slow-assembler:1200`, `assembler-link`, `heavy-loss`, `stutter`, `stutter:900` | 942,136 | 18,516 + 9,616 | none |
+| 7789aef | 205 | `--write-rate 4000`: `narrow`, `stalled-index`, `hungry-query` | 647,320 | 5,709 + 3,150 | none |
+| 7789aef | 206 | `--warmup 45`: `rotting-files`, `add-node` | 226,944 | 4,105 + 2,283 | none |
+| 7789aef | 207 | beside, `--fault-seconds 40`: `kill`, `pause`, `partition`, `deaf`, `mute`, `broken-link` | 561,058 | 10,267 + 5,722 | none |
+| 7789aef | 208 | beside, `--nodes 5`: `recreate-split`, `recreate-cut-off`, `recreate-paused`, `assembler-link`, `slow` | 731,247 | 23,384 + 6,994 | none |
+| 7789aef | 211 | `query-flood`, `wipe-in-flood` | 268,168 | 2,457 + 2,661 | 9: 98% of the flood got no answer in 10 s, none was refused, and light joins took 8 s |
+| 7789aef | 212 | `write-flood` | 120,734 | 1,757 + 1,889 | 9: 35 bulks/s of a capacity of 313, and half got no answer |
+| 7789aef | 213 | `stalled-clients` | 122,104 | 2,080 + 1,019 | none, in a first form without the large query |
+| 7789aef | 215 | `stalled-clients` | 117,587 | 2,364 + 1,198 | 9: the large query was refused 58 times of 58 |
+| 6dcbbe1 | 216 | beside: short | 830,991 | 14,049 + 8,061 | none |
+| 6dcbbe1 | 217 | beside, `--nodes 5`: `recreate-split`, `recreate-cut-off`, `recreate-paused`, `assembler-link`, `slow` | 726,290 | 22,867 + 7,328 | none |
+| 6dcbbe1 | 218 | `write-flood` | 136,000 | 2,136 + 1,628 | 9: 160 bulks/s of 242, and 9% got no answer |
+| 6dcbbe1 | 219 | `--write-rate 4000`: `narrow`, `stalled-index`, `hungry-query` | 647,776 | 5,696 + 3,161 | none |
+| 7508d08 | 220 | `query-flood`, `wipe-in-flood` | 278,739 | 4,369 + 2,697 | 9: 36 of 3,307 queries got no answer in 10 s |
+| 7789aef | 221 | `stalled-clients` | 118,603 | 2,334 + 1,164 | 9: the large query was refused 60 times of 60, and two others |
+| 7508d08 | 222 | `stalled-clients` | 111,166 | 2,096 + 1,119 | 9: the same, 59 times and one |
+| 7508d08 | 223 | strained: short | 827,898 | 12,848 + 8,111 | 6: three queries were refused as overload, just after the recovery from `kill-all` |
+| feaaf43 | 223 | strained: short | 809,853 | 12,002 + 7,625 | 6: the same refusal, 66 times, after the recovery from faults of several nodes |
+| 7455d86 | 224 | beside: `slow-assembler`, `slow-assembler:1200`, `assembler-link`, `heavy-loss`, `stutter`, `stutter:900` | 976,555 | 18,144 + 9,937 | none |
+| 7455d86 | 225 | beside: short | 940,433 | 14,270 + 8,915 | none |
+| 7455d86 | 226 | `write-flood` | 183,043 | 2,298 + 1,740 | 9: 8.2 s to an answer at p99, and 69 of 33,571 got none |
+| 7455d86 | 227 | `--write-rate 4000`: `narrow`, `stalled-index`, `hungry-query` | 665,706 | 5,646 + 3,419 | none |
+| before 96f65a3 | 228 | on a busy machine, `--no-timing`, at a quarter of the load, `--nodes 5`: `change-replicas` | 54,556 | 4,540 + 669 | none |
+| before 96f65a3 | 229 | beside, `--nodes 5 --rounds 2`: `change-replicas` | 357,044 | 8,942 + 3,286 | none |
+| abd07e3 | 230 | `query-flood`, `write-flood`, `stalled-clients`, `wipe-in-flood` | 503,093 | 8,486 + 5,222 | 9: 47 of 3,815 queries got no answer in 10 s. The other three faults broke nothing |
+| abd07e3 | 231 | `delay-sweep@assembler` | 942,754 | 15,098 + 8,988 | none |
+| abd07e3 | 232 | beside, `--fault-seconds 40`: `kill`, `pause`, `partition`, `deaf`, `mute`, `broken-link` | 585,919 | 10,031 + 6,026 | none |
+| feaaf43 | 233 | beside: short | | | stopped by hand for lack of time, and not judged |
+| 6b3e5a4 | 234 | beside, `--warmup 45`: `kill`, `partition`, `empty-disk`, `rotting-files` | 334,991 | 6,134 + 3,289 | none |
+| 00d821c | 223 | strained: short | 817,026 | 12,029 + 8,411 | none |
+| 00d821c | 230 | `query-flood`, `write-flood`, `stalled-clients`, `wipe-in-flood` | 475,778 | 8,823 + 4,965 | 9: the flood of writes was served at 276 bulks/s, of a capacity of 450 |
+| 00d821c | 302 | strained, on six nodes with relays: `kill`, `pause`, `partition`, `deaf`, `mute`, `delay`, `loss`, `broken-link`, `lost-shard`, `heavy-query` | 413,871 | 12,967 + 3,855 | 6: 97 queries were refused as overload, from 2 s into the first `kill`, on cold nodes |
+| 00d821c | 304 | `--cache both --nodes 5 -Dcutline.task_rows=10`: `kill`, `pause`, `partition`, `deaf`, `mute`, `delay`, `loss`, `broken-link`, `slow:1100@leader`, `narrow` | 501,217 | 14,797 + 5,283 | none |
+| 00d821c | 400 | beside, `-Dcutline.projections=random`: short | 880,412 | 13,879 + 9,229 | none |
+| 00d821c | 401 | strained: short | 859,297 | 11,825 + 8,316 | none |
+| 00d821c | 402 | `delay-sweep@leader` | 926,312 | 15,181 + 9,032 | none |
+| 00d821c | 403 | `delay-sweep@assembler` | 973,121 | 15,138 + 9,032 | none |
+| 00d821c | 404 | beside: `slow-assembler`, `slow-assembler:1200`, `assembler-link`, `heavy-loss`, `stutter`, `stutter:900` | 944,307 | 18,609 + 9,846 | none |
+| 00d821c | 405 | `--write-rate 4000`: `narrow`, `stalled-index`, `hungry-query` | 665,646 | 5,631 + 3,187 | none |
+| 00d821c | 406 | `--warmup 45`: `rotting-files`, `add-node` | 145,984 | 2,955 + 1,514 | the check gave the new node a port that was taken, so it did not start |
+| 00d821c | 406 | `--warmup 45`: `rotting-files`, `add-node`, with `--base-port` | 228,505 | 4,237 + 2,237 | none |
+| 00d821c | 407 | beside, `--fault-seconds 40`: `kill`, `pause`, `partition`, `deaf`, `mute`, `broken-link` | 512,306 | 10,273 + 5,764 | none |
+| 00d821c | 408 | beside, `--nodes 5`: `recreate-split`, `recreate-cut-off`, `recreate-paused`, `assembler-link`, `slow` | 730,444 | 22,929 + 7,104 | none |
+| 00d821c | 409 | `query-flood`, `write-flood`, `stalled-clients`, `wipe-in-flood` | 483,490 | 8,714 + 4,970 | none |
+| 00d821c | 410 | beside, `--nodes 5 --rounds 2`: `change-replicas` | 279,888 | 8,491 + 3,036 | none |
+| 95317f8 | 221 | `query-flood` | 165,201 | 3,067 + 1,725 | none |
+| 95317f8 | 223 | strained: short | 819,357 | 12,072 + 8,796 | none |
+| 95317f8 | 230 | `query-flood`, `write-flood`, `stalled-clients`, `wipe-in-flood` | 475,164 | 8,765 + 4,976 | none |
+| 95317f8 | 302 | strained, on six nodes with relays: `kill`, `pause`, `partition`, `deaf`, `mute`, `delay`, `loss`, `broken-link`, `lost-shard`, `heavy-query` | 413,871 | 13,037 + 3,955 | none |
+| 60c5446 | 223 | strained: short | 824,332 | 12,376 + 8,886 | none |
+| 60c5446 | 230 | `query-flood`, `write-flood`, `stalled-clients`, `wipe-in-flood` | 468,812 | 8,666 + 4,905 | none |
+| 60c5446 | 302 | strained, on six nodes with relays: `kill`, `pause`, `partition`, `deaf`, `mute`, `delay`, `loss`, `broken-link`, `lost-shard`, `heavy-query` | 410,805 | 12,828 + 3,914 | none |
+| 60c5446 | 304 | `--cache both --nodes 5 -Dcutline.task_rows=10`: `kill`, `pause`, `partition`, `deaf`, `mute`, `delay`, `loss`, `broken-link`, `slow:1100@leader`, `narrow` | 500,015 | 14,871 + 5,264 | none |
+| 60c5446 | 406 | `--warmup 45`: `rotting-files`, `add-node`, with `--base-port` | 230,226 | 4,207 + 2,250 | none |
+| 60c5446 | 500 | beside, `-Dcutline.projections=random`: short | 921,508 | 15,030 + 9,569 | none |
+| 60c5446 | 501 | strained: short | 778,868 | 11,652 + 8,038 | none |
+| 60c5446 | 502 | `delay-sweep@leader` | 906,767 | 14,880 + 9,143 | none |
+| 60c5446 | 503 | `delay-sweep@assembler` | 893,282 | 15,273 + 8,943 | none |
+| 60c5446 | 504 | beside: `slow-assembler`, `slow-assembler:1200`, `assembler-link`, `heavy-loss`, `stutter`, `stutter:900` | 958,915 | 18,727 + 9,841 | none |
+| 60c5446 | 505 | `--write-rate 4000`: `narrow`, `stalled-index`, `hungry-query` | 643,269 | 5,687 + 3,225 | none |
+| 60c5446 | 506 | `--warmup 45`: `rotting-files`, `add-node` | 232,657 | 4,234 + 2,293 | none |
+| 60c5446 | 507 | beside, `--fault-seconds 40`: `kill`, `pause`, `partition`, `deaf`, `mute`, `broken-link` | 548,805 | 10,445 + 5,740 | none |
+| 60c5446 | 508 | beside, `--nodes 5`: `recreate-split`, `recreate-cut-off`, `recreate-paused`, `assembler-link`, `slow` | 713,124 | 22,448 + 6,946 | none |
+| 60c5446 | 509 | `query-flood`, `write-flood`, `stalled-clients`, `wipe-in-flood` | 458,023 | 8,705 + 4,956 | none |
+| 60c5446 | 510 | beside, `--nodes 5 --rounds 2`: `change-replicas` | 281,671 | 8,000 + 3,055 | none |
+
+**Planted bugs.** On 7789aef, with seed 214, each of the eleven broke the promise that it is listed under. On 00d821c, with seed 411, ten did, and `no-failover` made no query fail.
+It was [made to bite](fault-check.md#what-was-wrong-with-the-check), and on 60c5446, with seed 511, all eleven were caught.
+
+### Earlier runs
+
+**One of these had wrong answers, from files that were damaged under a running node; that is fixed. None had a torn cut, or a write that was
+lost or applied twice.** Once (seed 94), a node that was cut off from the metadata answered from an index
+that had been deleted. A deletion now [waits until no node can](deleting-an-index.md).
+
+These runs had no fault longer than 8 s on one machine, and excused `broken-link`. With the faults that were added since, the nodes of
+c8af770 break promises 3, 5, 6 and 8, and lose acknowledged writes to a deleted index. See [the longer faults](#the-longer-faults).
+
+**Six machines** of 4 cores with 4 GB heaps, and a seventh for the clients: `standard`, 300 joins/s on 900 connections, and
+20,000 writes/s. They were virtual, about 1 ms apart. Their power losses dropped unsynced writes.
+
+| commit | seed | faults | writes | answers | violations |
+| --- | --- | --- | --- | --- | --- |
+| ac0aef8 | 11 | power loss on the assembler; pause; partition; 200 ms of delay; 10% loss; clock steps of hours; power loss on all, with one disk wiped | 11,864,427 | 42,169 + 1,690 of 175,187 | none |
+| 58b272d | 12 | delay and a one-way partition of the assembler; 30% loss; a disk at 20 operations/s; an old disk; an outage of 80 s; power loss on all, and again 15 s after the restart with one disk wiped | 10,943,063 | 37,498 + 1,725 of 162,176 | none |
+| 20c4a0b | 13 | one-way partitions, inwards and outwards; power loss on one; power loss on all, with one disk wiped | 6,153,835 | 21,559 + 2,297 of 89,387 | none |
+| a51b91b | 30 | power loss on the assembler | 2,599,964 | 10,055 + 1,276 of 39,771 | none |
+| 8feec3c | 41 | pause; power loss on the assembler; partitions both ways, inwards and outwards; 200 ms of delay; 20% loss; an old disk; clock steps of seconds and hours; SIGTERM; power loss on all, with one disk wiped; an empty disk | 10,691,391 | 39,714 + 2,413 of 160,133 | none |
+| 8ad127f | 81 | `--cache both`: kill of the assembler; pause; partitions both ways and inwards; SIGTERM; power loss on one; power loss on all, with one disk wiped | 9,391,378 | 26,047 + all 123,804 | none |
+| 8cba887 | 95 | the same, and a partition outwards | 10,757,887 | 30,510 + all 153,137 | none |
+| fa7d0c9 | 98 | no cache: pause; partitions both ways and inwards | 2,865,204 | 8,791 + all 42,746 | none |
+| a1965d3 | 95 | the same with `--cache both` | 2,803,096 | 8,720 + all 42,831 | none |
+
+Over their 46 faults of one node, no query to another node failed, writes stalled for at most 2.6 s, and no cut was older than
+3.8 s. While healthy, the p99 of the joins' `age_ms` was 376 to 672. The slowest join took 706 ms in the first five runs, which had no cache.
+On 8ad127f and 8cba887 it took 1.3 to 3.9 s for each silent node, and after a fix, on a1965d3, 0.4 to 0.6 s. With seed 98 it took up to 1.5 s, as the silence ended.
+A kill, a SIGTERM or a power loss gave at most 0.9 s,
+the node's return included. A returning node took 40 s to over a minute to be green, and up to 143 s after the power loss on all.
+
+**Eighteen nodes** on those six machines, so that cuts and writes are relayed: `small`, 20 joins/s, 2,000 writes/s, `--cache both`. Four relays of
+cuts were killed, paused, paused for 400 ms of every 500, and sent SIGTERM. The fifth's machine was cut off, and the assembler paused. Then all lost power, and one disk was wiped.
+
+| commit | seed | writes | answers | violations |
+| --- | --- | --- | --- | --- |
+| 8ad127f | 91 | 623,199 | 23,601 + 5,646 | promise 4, by a bug in the check |
+| fa7d0c9 | 91 | 613,330 | 29,804 + 5,564 | none |
+
+**Four such machines**, and one of 8 cores for the clients. Every join was replayed.
+
+| commit | seed | load | faults | writes | answers | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6739c0e | 64 | `explosion` with three replicas and 11 GB heaps: a join of 2,000,000 keys every 4 s, and 2,000 writes/s | two kills and two pauses, each when its victim was scanning for such a join | 788,108 | 19,368 + 106 | none |
+| bc2f5d5 | 67 | `standard` at full load, `--cache both` | two kills and a pause | 7,122,313 | 9,761 + 106,200 | none |
+
+With seed 64 each fault met one or two joins halfway, and the slowest join took 3.8 s. With seed 67 the slowest took 5.4 and 4.3 s, each
+while a killed node was coming back, which seeds 81 and 95 on six machines did not repeat.
+
+**One machine**: `small` on three nodes, 20 joins/s and 2,000 writes/s. Seeds 1 to 3, and those with `--no-timing`, ran on a machine
+that was busy with other work, and the rest on quiet ones of 8 cores. Only seeds 3 and 46 had `clock-step`.
+
+| commit | seed | faults | writes | answers | violations |
+| --- | --- | --- | --- | --- | --- |
+| before ac0aef8 | 1 | 5 | 227,581 | 2,479; a bug in the check stopped the replay | promise 4: p99 of 1,562 ms |
+| ac0aef8 | 2 | 12 | 650,141 | 7,393 + 6,004 | promise 6: `deaf`, `empty-disk`, `old-disk` |
+| ac0aef8 | 3 | `clock-step` and `full-disk`, twice | 177,631 | 2,174 + 1,866 | promise 6: `full-disk`, twice |
+| 58b272d | 21 | 18 | 602,944 | 9,464 + 5,835 | promise 6: `deaf` |
+| 58b272d | 22 | 18 | 618,835 | 9,547 + 5,849 | promise 6: `deaf` |
+| a177299 | 21 | `deaf` 6 times, `storm` 5 times | 517,935 | 7,692 + 5,677 | promise 6: `deaf`, once |
+| a177299 | 23 | on five nodes: `storm` 4 times, `stale-wiped-down` and `corrupt-file` twice | 555,275 | 11,720 + 5,222 | none |
+| 20c4a0b | 21 | `deaf` 6 times, `storm` 5 times | 575,024 | 8,899 + 6,597 | none |
+| 20c4a0b | 22 | 19: all but `clock-step` | 721,076 | 11,383 + 8,107 | none |
+| 97007f2 | 24 | `kill`, `deaf`, `stale-wiped-down`, `kill-all-lose-disk` | 158,349 | 2,280 + 1,510 | none |
+| before dd9b292 | 785386392 | strained, `--no-timing`, at a quarter of the load: `kill`, `pause`, `partition` | 50,861 | 3,045 + 526 | none |
+| a51b91b | 31 | strained: 7 | 300,927 | 4,630 + 3,213 | none |
+| a51b91b | 32 | strained: 7 others | 238,587 | 4,248 + 2,431 | none |
+| 8feec3c | 42 | 19 | 746,656 | 11,612 + 7,659 | none |
+| 8feec3c | 43 | 19 | 735,579 | 11,149 + 7,819 | none |
+| 8feec3c | 44 | strained: 19 | 717,246 | 11,968 + 7,736 | none |
+| 8feec3c | 45 | on five nodes: 19 | 850,063 | 22,162 + 9,027 | none |
+| 8feec3c | 46 | `--no-timing`: `clock-step`, twice | 66,484 | 1,425 + 777 | none |
+| ce7c7ba | 51 | 19 | 707,717 | 10,972 + 7,578 | none |
+| ce7c7ba | 52 | strained: 19 | 744,019 | 11,710 + 8,157 | none |
+| before 6474a0a | 61 | `--no-timing`: `kill-all-lose-disk`, `stale-wiped-down`, `old-disk`, `kill-all` | 166,740 | 1,705 + 1,693 | none |
+| 6be2ca6 | 61 | `rotting-files`, in a first form that also damaged the node's name | 128,622 | 2,611 | the node refused to start, rightly |
+| 6be2ca6 | 62 | both `--beside`: 18 | 1,046,225 | 20,176 | no recovery from `full-disk`; three more by a bug in the check |
+| ecf4332 | 61 | `rotting-files` 3 times | 247,209 | 4,559 + 2,579, and 63 whole indices | **promise 1: 12 of those 63** |
+| 6739c0e | 63 | both `--beside`: `kill`, `add-node`, after two runs in which the check could not start the new node | 151,115 | 2,861 + 1,579 | none |
+| 6739c0e | 65 | on five nodes, both `--beside`: 6 | 314,084 | 7,655 + 2,908 | none |
+| bc2f5d5 | 66 | `--cache on`, eager, both `--beside`: 15 | 726,953 | 10,485 + 7,246 | `max_staleness`: 31.4 and 31.7 s, in a `storm` |
+| 052ec3f | 61 | `rotting-files` 3 times | 256,135 | 4,875 + 2,655, and 54 whole indices | none |
+| 052ec3f | 62 | both `--beside`, `--cache both`: 5 | | | stopped by hand: the check's `storm` waited for a green that could not come |
+| cfea9ec | 68 | `--beside schema`: `full-disk` 8 times | 322,353 | 6,589 + 3,335 | none |
+| eba1e76 | 62 | both `--beside`, `--cache both`: 19 | 764,784 | 12,578 + 8,159 | `max_staleness`: 30.2 s, in `last-node` |
+| eba1e76 | 66 | `--cache on`, eager, both `--beside`: 15 | 768,633 | 12,037 + 7,157 | none, though nothing had been done about `max_staleness` |
+| 8ad127f | 82 | both `--beside`, `--cache both`: 19 | 822,501 | 12,966 + 8,311 | none |
+| 8ad127f | 83 | strained, on six nodes with a tree, which overloads the machine: 19 | 1,269,566 | 27,517 + 12,665 | `refresh=wait_for`: 2 answers of 3,484 |
+| 8ad127f | 66 | `--cache on`, eager, both `--beside`: 19 | 869,263 | 13,469 + 8,572 | none |
+| 8ad127f | 84 | `rotting-files` twice, `add-node` | 352,774 | 5,796 + 3,844 | promise 6: a cut of 5,329 ms in `add-node` |
+| 8ad127f | 85 | on 18 nodes | | | stopped by hand: a load of 270 on 8 cores |
+| 8ad127f | 86 | secured, both `--beside`, `--cache both`: 8 | 446,022 | 5,901 + 4,422 | none |
+| 8ad127f | 87 to 89 | `add-node`, in three runs | 484,190 | 8,295 + 4,727 | none |
+| 8ad127f | 90 | strained, on four nodes with a tree, at half the load: 19 | 461,539 | 17,313 + 4,884 | none |
+| 737fd08 | 84 | `rotting-files` twice, `add-node` | 307,149 | 5,506 + 3,259 | none |
+| 737fd08 | 93 | the same | 317,445 | 5,558 + 3,148 | none |
+| 737fd08 | 92 | both `--beside`, `--cache both`: 19 | 843,854 | 13,843 + 8,636 | none |
+| 737fd08 | 66 | `--cache on`, eager, both `--beside`: 19 | 923,930 | 13,592 + 8,558 | none |
+| 8cba887 | 83 | strained, on six nodes with a tree: 19 | 1,428,844 | 28,331 + 13,910 | none |
+| 8cba887 | 94 | both `--beside`, `--cache both`: 19 | 893,795 | 13,435 + 8,703 | **an answer in place of 40001, once in 141** |
+| 8cba887 | 66 | `--cache on`, eager, both `--beside`: 19 | 819,168 | 12,938 + 8,173 | none |
+| 8cba887 | 84 | `rotting-files` twice, `add-node` | 334,894 | 5,764 + 3,584 | none |
+| 8cba887 | 96 | secured, both `--beside`, `--cache both`: 19 | 929,931 | 13,669 + 8,930 | none |
+| 25e09c7 | 97 | `--beside schema`: `broken-link` 20 times | 560,480 | 8,377 + 5,146 | none |
+
+Promise 6 has little to spare: without breaking it, cuts aged 4,558 ms in a `partition` (seed 45), 4,441 ms in a `delay` (seed 94), and 4,176 ms
+beside a `deaf` node (seed 66 on 8cba887).
+
+**Planted bugs.** Each of the eleven broke the promise that it is listed under, on real nodes. `trust-any-disk` also broke 1, 2, 3 and 5,
+conditional writes, rising numbers, real-time `GET` and `age_ms`; `share-held-cut` broke `min_cut` and `refresh=wait_for`; and
+`apply-resent-writes` has made a refused write show. The rules on 40001 and on mappings failed as they should on nodes that were broken by hand for one run.
+
+### The longer faults
+
+Each was first dealt to the nodes of c8af770, to see it fail. The load was 10 joins/s and 1,000 writes/s on three nodes, unless the table
+says otherwise. Other work shared the machine, so the times are rough.
+
+| fault or rule | seed | what the nodes of c8af770 did |
+| --- | --- | --- |
+| `slow` | 101 | 6: no cut for all 40 s, so that queries to the other nodes failed |
+| `delay-sweep`, 15 s each | 108 | 6, in 9 of 20: at 1.1, 1.2 and 1.3 s no cut was made, with either aim. An assembler at 0.9, 1.6 and 2 s aged cuts 6.1, 9.3 and 5.05 s |
+| `slow-assembler` | 101 | 8: writes that did not need it took 807 ms at the median, from 42 |
+| `assembler-link` | 101, 107 | 6: as with `slow`, whichever end was excused |
+| `broken-link` | 104 | 6: a cut of 8.5 s, in one of two |
+| `heavy-loss` | 103 | 6: cuts of 9.6 and 10.4 s |
+| `narrow` | 104 | 6, at 4,000 writes/s: writes stalled 28 and 18 s. Nothing at 1,000 or 2,000 (seeds 103 and 107) |
+| `stutter` | 105 | 6: cuts of 8.6 and 7.7 s. Stops of 0.9 s broke it in one of two, and stops of 0.5 s did not |
+| `stalled-index` | 101 | 3: an HTTP connection went back 14 times. The probes' own did too, in seeds 103, 105 and 108 |
+| `recreate-split`, five nodes, 300 writes/s | 102 | 5: 133 of 157 writes acknowledged after the deletion were lost. `GET` answered from the old index |
+| `recreate-cut-off`, `recreate-paused` | 101, 104 | queries were answered from the deleted index |
+| a field mapped late | 102 | NULL in earlier documents |
+| `hungry-query` | 101 | 8: the first statement ended all three nodes, so the other seven have not been seen to end one |
+
+They were dealt again as the fixes came, on the same busy machine. These are single runs, and no whole pass.
+
+| commit | seed | faults | violations |
+| --- | --- | --- | --- |
+| c64394d | 106 | on five nodes, at 500 writes/s, `--beside schema`: the three `recreate` faults, `stalled-index` | none |
+| 7f349c2 | 109 | at 2,000 writes/s: `slow`, `slow-assembler`, `assembler-link`, `heavy-loss`, `narrow`, `stutter`, `hungry-query` | 6 and 8: `hungry-query` ended nodes, before its fix |
+| 7f349c2 | 110 | at 4,000 writes/s: `narrow` | 6: writes stalled 22 and 23 s, before its fix |
+| 7f349c2 | 111 | for 40 s each: `pause`, `partition`, `deaf`, `mute` | none |
+| 2e76379 | 112 | at 4,000 writes/s: `narrow` | none |
+| 2e76379 | 113 | `hungry-query`, `stalled-index` | none |

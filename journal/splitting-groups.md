@@ -133,7 +133,7 @@ Three later runs broke no promise. All had `small` and `--probe-shards 24`, with
 | 3 | 6 | `--beside splits`: `kill`, `pause`, `partition`, `old-disk`, `split+empty-disk`, with five moves of whole groups | 33 | not judged | not judged |
 
 The times leave out the faults that kill every node. In one more run on the same cores, four clients loaded one group of 96 shards flat out, at about 45,000 documents a second. It split into three by itself after 11 s, no bulk was
-answered for 1.9 s, and all 2.2 million documents were there. Splits have since met [real power losses](../docs/promises.md#the-latest-runs), and `auto` has not been run on a large cluster.
+answered for 1.9 s, and all 2.2 million documents were there. Splits have since met [real power losses](promise-runs.md#the-latest-runs), and `auto` has not been run on a large cluster.
 
 Moves of whole groups at first ignored that [among small nodes](small-nodes.md) an index leaves out the sets of others, and undid that placement at once.
 They now ask the same question as moves of single replicas do.
