@@ -59,8 +59,8 @@ public enum NodeSetting {
     PROJECTIONS(
             Kind.oneOf("auto", "on", "off", "random"),
             "auto",
-            "For tests: `on` builds a projection for every scan that could use one, "
-                    + "`off` none, and `random` also drops them at random."),
+            "For tests: `on` builds a projection or a numbering for every scan that could use one, "
+                    + "`off` none, and `random` also drops and renumbers them at random."),
     KEY_NUMBERS(
             Kind.oneOf("auto", "on", "off", "random"),
             "auto",
