@@ -26,7 +26,7 @@ class TurnsTest {
 
     @Test
     void whileFixedBudgetsFillThePoolJobsGoOneAtATime() {
-        ChildPool budget = pool.child(MemoryUse.LOGS).part(work.limitBytes());
+        ChildPool budget = pool.child(MemoryUse.SHORT_REQUESTS).part(work.limitBytes());
         assertThat(budget.tryCharge(work.limitBytes())).isTrue();
         assertThat(budget.tryCharge(1)).isFalse();
         CompletableFuture<Void> second;
