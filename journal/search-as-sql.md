@@ -29,6 +29,8 @@ Sixteen searches included and excluded one name, which OpenSearch refuses. The r
 - Below an empty bucket, `extended_bounds` seem to get the `offset` twice.
 - An empty `term` with `case_insensitive` matches nothing.
 
+Once, on busy cores, it also left a matching document out of a page sorted by a date, where ours was right. We suppose that a refresh had split its segments, and have switched its refreshes off.
+
 Then 1,400 with nested queries, on two more seeds, all agreed. The fuzzer found nothing in 3,762 inputs, which is few.
 
 Medians in ms, of a few seconds each, with changing constants and no caches of results. Each had one node and six shards, on the same three cores as the client, in a busy machine. Times were in random order.

@@ -29,6 +29,11 @@ record SearchTwins(RestClient ours, RestClient theirs, String prefix) {
             for (RestClient rest : List.of(ours, theirs)) {
                 rest.put("/" + prefix + index, json(RandomSearches.MAPPING.formatted(index == 0 ? "short" : "integer")))
                         .require();
+                if (rest.equals(theirs)) {
+                    // Its sorts have skipped a hit in one run of many, so its segments must not depend on timing.
+                    rest.put("/" + prefix + index + "/_settings", json("{'refresh_interval': -1}"))
+                            .require();
+                }
                 assertThat(rest.post("/" + prefix + index + "/_bulk?refresh=true", json(bulk))
                                 .require()
                                 .findValues("error"))
