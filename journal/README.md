@@ -103,6 +103,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Pauses, memory and the cost of writes](pauses.md)
 - [Cold start](cold-start.md). *Partly reversed: the drill was deleted in [warming-up](warming-up.md).*
 - [Warming up](warming-up.md)
+- [The whole with one replica, before the join index](the-whole-with-one-replica.md)
 - [An eighth of Harborline, with three replicas](an-eighth-with-replicas.md)
 - [Cold nodes on a full machine](cold-nodes.md)
 - [Code that was compiled too early, and the cost of a small bulk](compiled-ahead.md)
