@@ -33,7 +33,6 @@ import io.cutline.net.health.Detours;
 import io.cutline.net.health.PairDetours;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.health.SecondClock;
-import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.MetadataBlob;
 import io.cutline.net.state.NodeInfo;
@@ -84,6 +83,7 @@ public final class ClusterNode implements AutoCloseable {
     private final ReplicaManager replicaManager;
     private final Histories histories;
     private final ClusterAdmin admin;
+    private final SnapshotHost snapshots;
     private final CompletableFuture<String> mustRestart = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -159,12 +159,13 @@ public final class ClusterNode implements AutoCloseable {
         catalog.listen(betweenReplicas::see);
         histories = own(new Histories(self, transport, discovery, stored, catalog, folder, data::applied));
         StoredStates storedStates = new StoredStates(transport, discovery, stored, metadata::isHalted);
+        snapshots = new SnapshotHost(folder, this::admin);
         replicaManager = own(new ReplicaManager(
                 betweenReplicas,
                 health,
                 catalog,
                 folder,
-                new NodeDuties(config.name(), discovery, catalog, metadata, data, stored, histories),
+                new NodeDuties(config.name(), discovery, catalog, metadata, data, stored, histories, snapshots),
                 new StartCheck(self, catalog, folder, stored::onDisk)));
         admin = own(new ClusterAdmin(
                 catalog,
@@ -312,7 +313,11 @@ public final class ClusterNode implements AutoCloseable {
         return documents;
     }
 
-    public Admin admin() {
+    public SnapshotHost snapshots() {
+        return snapshots;
+    }
+
+    public ClusterAdmin admin() {
         return admin;
     }
 

@@ -1,6 +1,7 @@
 package io.cutline.cluster;
 
 import io.cutline.cluster.data.DataService;
+import io.cutline.cluster.data.Seed;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.history.Histories;
@@ -36,7 +37,8 @@ record NodeDuties(
         MetadataService metadata,
         DataService data,
         StoredState stored,
-        Histories histories)
+        Histories histories,
+        Seed.Source snapshots)
         implements ReplicaManager.Duties {
     @Override
     public Known now() {
@@ -51,7 +53,8 @@ record NodeDuties(
                 .filter(group -> group.hosts().contains(self))
                 .ifPresent(group -> replicas.put(
                         group.id(),
-                        new ReplicaAssignment(group, OptionalInt.empty(), Optional.empty(), metadata::open)));
+                        new ReplicaAssignment(
+                                group, OptionalInt.empty(), Optional.empty(), Optional.empty(), metadata::open)));
         if (joined) {
             for (IndexInfo index : state.indices().values()) {
                 ReplicaAssignment.Opener opener =
@@ -60,7 +63,12 @@ record NodeDuties(
                 index.groupsOn(self)
                         .forEach(group -> replicas.put(
                                 group.id(),
-                                new ReplicaAssignment(group, epoch, Optional.of(data.salvage(index, group)), opener)));
+                                new ReplicaAssignment(
+                                        group,
+                                        epoch,
+                                        Optional.of(data.salvage(index, group)),
+                                        index.restoring().map(_ -> new Seed(index, group, snapshots)),
+                                        opener)));
             }
         }
         Set<UUID> deleted = state.deletions().values().stream()

@@ -32,6 +32,22 @@ public enum ErrorCode {
     @Tag(9)
     TOO_MANY_TERMS("54000", 400, "too_many_terms_exception"),
 
+    // Snapshots.
+    @Tag(140)
+    REPOSITORY_NOT_FOUND("42704", 404, "repository_missing_exception"),
+    @Tag(141)
+    SNAPSHOT_NOT_FOUND("42704", 404, "snapshot_missing_exception"),
+    @Tag(142)
+    BAD_SNAPSHOT_NAME("42602", 400, "invalid_snapshot_name_exception"),
+    @Tag(143)
+    SNAPSHOT_IN_USE("55006", 503, "concurrent_snapshot_execution_exception"),
+    @Tag(144)
+    REPOSITORY_FAILED("58030", 500, "repository_exception"),
+    @Tag(145)
+    RESTORE_FAILED("58030", 500, "snapshot_restore_exception"),
+    @Tag(146)
+    SNAPSHOT_FAILED("58030", 500, "snapshot_exception"),
+
     // What a client sent cannot be read.
     @Tag(10)
     MALFORMED_JSON("22P02", 400, "parse_exception"),

@@ -71,13 +71,13 @@ public final class ClosedLog {
         return reached;
     }
 
-    /** Makes an empty log that carries on from a state, with one voter. */
-    public void beginAfter(Machine.Position state, String voter) throws IOException {
+    /** Makes an empty log that carries on from a state. */
+    public void beginAfter(Machine.Position state, List<String> voters) throws IOException {
         folder.begin(state.term());
         folder.writeConfiguration(LogEntryProto.newBuilder()
                 .setTerm(state.term())
                 .setIndex(state.index())
-                .setConfigurationEntry(RatisRun.configurationOf(List.of(voter)))
+                .setConfigurationEntry(RatisRun.configurationOf(voters))
                 .build());
     }
 

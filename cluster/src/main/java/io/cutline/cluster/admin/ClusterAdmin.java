@@ -110,6 +110,12 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         });
     }
 
+    /** Makes a change that is planned on a current state. It completes when no node can go by the state as it was. */
+    public CompletableFuture<Void> submit(Function<ClusterState, Command> planned) {
+        return run(() ->
+                metadata.spreadToLeased(change(planned.apply(awaitFounders()))).get());
+    }
+
     @Override
     public CompletableFuture<Void> awaitOpen(String name, Duration timeout) {
         return run(() -> {
@@ -451,9 +457,9 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     private void openWithin(String name, Duration limit) throws InterruptedException {
         long start = System.nanoTime();
-        while (!metadata.state().requireIndex(name).open()) {
-            if (System.nanoTime() - start > limit.toNanos()) {
-                throw IndexInfo.notOpen(name);
+        for (IndexInfo index; !(index = metadata.state().requireIndex(name)).open(); ) {
+            if (System.nanoTime() - start > limit.toNanos() || index.restoring().isPresent()) {
+                throw index.notOpen();
             }
             Thread.sleep(LOOK_EVERY);
         }

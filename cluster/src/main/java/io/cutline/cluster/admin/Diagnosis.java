@@ -66,7 +66,9 @@ final class Diagnosis {
         if (index.lostWrites()) {
             fatal.add(index.describeLoss());
         }
-        if (index.groups().stream().anyMatch(this::lacksSoundFiles)) {
+        if (index.restoring().isPresent()) {
+            fatal.add(index.describeNotOpen());
+        } else if (index.groups().stream().anyMatch(this::lacksSoundFiles)) {
             fatal.add(
                     "index [%s] waits for files that are damaged or missing. Put them back, or start the nodes that are away. "
                                     .formatted(index.name())

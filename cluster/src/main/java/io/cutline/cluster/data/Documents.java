@@ -163,7 +163,7 @@ public final class Documents {
     private static IndexInfo requireOpen(ClusterState state, String name, boolean forWrites) {
         IndexInfo index = state.resolve(name, forWrites).orElseGet(() -> state.requireIndex(name));
         if (!index.open()) {
-            throw IndexInfo.notOpen(index.name());
+            throw index.notOpen();
         }
         return index;
     }

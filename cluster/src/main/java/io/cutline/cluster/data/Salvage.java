@@ -95,7 +95,7 @@ public final class Salvage {
         Position start = new Position(term, lastIndex + 1);
         new GroupFiles.Checkpoint(start, reached.mapping(), reached.seqNos(), Optional.of(reached.knownLineage()))
                 .writeIn(shards);
-        log(into).beginAfter(start, self);
+        log(into).beginAfter(start, List.of(self));
     }
 
     private Plan plan(Path folder) throws IOException {

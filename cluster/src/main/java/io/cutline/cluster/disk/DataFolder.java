@@ -242,12 +242,12 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** The groups that have files here, in use or set aside. */
+    /** The groups that have files here, in use, in the making or set aside. */
     public Set<UUID> groups() throws IOException {
         Set<UUID> groups = new TreeSet<>();
         for (String parent : List.of("groups", "damaged")) {
             children(root.resolve(parent)).stream()
-                    .map(child -> child.getFileName().toString())
+                    .map(child -> child.getFileName().toString().replace(ReplicaFolder.DRAFT, ""))
                     .filter(name -> name.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"))
                     .forEach(name -> groups.add(UUID.fromString(name)));
         }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
 import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 
 /** The files of one replica of a group, and marks beside them. A mark is an empty file, which needs no room and cannot rot. */
@@ -31,6 +32,8 @@ public final class ReplicaFolder {
             return new Mark("after-rescue-" + rescue);
         }
     }
+
+    static final String DRAFT = ".new";
 
     private final Path path;
     private final Path aside;
@@ -133,8 +136,28 @@ public final class ReplicaFolder {
         IOUtils.fsync(path.getParent(), true);
     }
 
+    /**
+     * Makes the replica beside its place, so that no half of it is ever opened. Any blank that is there is set aside.
+     *
+     * @param fill gets what earlier calls have left, also before a crash, and says whether it has finished
+     */
+    public boolean makeWhole(IOFunction<Path, Boolean> fill) throws IOException {
+        ReplicaFolder draft = new ReplicaFolder(draft(), aside, forgotten, left, trash);
+        draft.create();
+        if (!fill.apply(draft.path)) {
+            return false;
+        }
+        draft.set(Mark.WHOLE, true);
+        if (exists()) {
+            setAside();
+        }
+        Files.move(draft.path, path, StandardCopyOption.ATOMIC_MOVE);
+        IOUtils.fsync(path.getParent(), true);
+        return true;
+    }
+
     private Path draft() {
-        return path.resolveSibling(path.getFileName() + ".new");
+        return path.resolveSibling(path.getFileName() + DRAFT);
     }
 
     /** Whether the group has ever gone on without a replica that it had given to this node. That outlasts the replica's files. */
@@ -152,6 +175,7 @@ public final class ReplicaFolder {
     }
 
     public void deleteAside() throws IOException {
+        discard(draft());
         discard(aside);
     }
 

@@ -20,6 +20,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexTemplate;
 import io.cutline.net.state.LastServed;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.Repository;
 import io.cutline.net.state.TableName;
 import java.util.ArrayList;
 import java.util.List;
@@ -457,6 +458,47 @@ public sealed interface Command {
             return state.withLastServed(state.lastServed().stream()
                     .filter(other -> !other.equals(note))
                     .toList());
+        }
+    }
+
+    @Tag(80)
+    record PutRepository(Repository repository) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return repository.addTo(state);
+        }
+    }
+
+    @Tag(81)
+    record DeleteRepository(String name) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return Repository.named(name, state).removeFrom(state);
+        }
+    }
+
+    /** Makes all the changes or none. */
+    @Tag(82)
+    record Together(List<Command> steps) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            ClusterState next = state;
+            for (Command step : steps) {
+                next = step.applyTo(next);
+            }
+            return next;
+        }
+    }
+
+    /** Gives up the restore of an index, unless that has opened. */
+    @Tag(83)
+    record FailRestore(UUID index, String reason) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return state.withEachIndex(each -> each.restoring()
+                    .filter(_ -> each.uuid().equals(index))
+                    .map(source -> each.restoredFrom(source.failed(reason)))
+                    .orElse(each));
         }
     }
 

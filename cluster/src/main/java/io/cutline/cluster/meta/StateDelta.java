@@ -11,6 +11,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexTemplate;
 import io.cutline.net.state.LastServed;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.Repository;
 import io.cutline.net.state.Role;
 import io.cutline.net.state.User;
 import java.util.ArrayList;
@@ -48,7 +49,8 @@ record StateDelta(
         @Added(tag = 6) Optional<History> history,
         @Added(tag = 7) Optional<List<History.Reign>> reigns,
         @Added(tag = 8) Optional<List<LastServed>> lastServed,
-        @Added(tag = 9) Optional<List<IndexTemplate>> templates) {
+        @Added(tag = 9) Optional<List<IndexTemplate>> templates,
+        @Added(tag = 20) Optional<Map<String, Repository>> repositories) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -76,7 +78,8 @@ record StateDelta(
                 Optional.of(to.history().reigns())
                         .filter(reigns -> !reigns.equals(from.history().reigns())),
                 Optional.of(to.lastServed()).filter(notes -> !notes.equals(from.lastServed())),
-                Optional.of(to.templates()).filter(all -> !all.equals(from.templates())));
+                Optional.of(to.templates()).filter(all -> !all.equals(from.templates())),
+                Optional.of(to.repositories()).filter(all -> !all.equals(from.repositories())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -118,6 +121,7 @@ record StateDelta(
                 history.map(
                         known -> known.withReigns(reigns.orElse(from.history().reigns()))),
                 lastServed.orElse(from.lastServed()),
-                templates.orElse(from.templates()));
+                templates.orElse(from.templates()),
+                repositories.orElse(from.repositories()));
     }
 }

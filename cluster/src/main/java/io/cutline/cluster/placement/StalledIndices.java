@@ -35,6 +35,9 @@ public final class StalledIndices {
     /** Nodes tell of a stall that they share, and of its end, a poll or two apart. */
     private static final Duration FIRST_DISK_PATIENCE = Duration.ofSeconds(2);
 
+    /** The groups of a restored index fetch their files first, which takes long and keeps disks busy. */
+    private static final int MORE_PATIENCE_FOR_RESTORES = 240;
+
     private static final class Opening {
         /** The voters of the groups that have stalled. Nothing says which of them was at fault. */
         final Set<String> suspects = new HashSet<>();
@@ -42,13 +45,19 @@ public final class StalledIndices {
         /** Those that were in all such groups, and so could each be the whole cause. */
         final Set<String> common = new TreeSet<>();
 
-        long patienceNanos = FIRST_PATIENCE.toNanos();
+        long patienceNanos;
         int unstarted;
         long sinceNanos;
-        long diskPatienceNanos = FIRST_DISK_PATIENCE.toNanos();
+        long diskPatienceNanos;
 
         /** Since then no group has started, and some have had a bad disk that they could do without. */
         long stuckSinceNanos;
+
+        Opening(IndexInfo index) {
+            int factor = index.restoring().isPresent() ? MORE_PATIENCE_FOR_RESTORES : 1;
+            patienceNanos = FIRST_PATIENCE.toNanos() * factor;
+            diskPatienceNanos = FIRST_DISK_PATIENCE.toNanos() * factor;
+        }
 
         void suspect(GroupInfo stalled) {
             if (suspects.isEmpty()) {
@@ -85,7 +94,7 @@ public final class StalledIndices {
                 state.indices().values().stream().filter(index -> !index.open()).toList();
         openings.keySet().retainAll(closed.stream().map(IndexInfo::uuid).collect(Collectors.toSet()));
         for (IndexInfo index : closed) {
-            Opening opening = openings.computeIfAbsent(index.uuid(), _ -> new Opening());
+            Opening opening = openings.computeIfAbsent(index.uuid(), _ -> new Opening(index));
             List<GroupInfo> stalled = index.groups().stream()
                     .filter(group -> group.isReplaceable(doubtful))
                     .toList();

@@ -2,6 +2,7 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.data.GroupReplica;
 import io.cutline.cluster.data.Remains;
+import io.cutline.cluster.data.Seed;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.meta.Command;
@@ -155,7 +156,9 @@ final class ManagedReplica {
             if (awaitsSalvage(assignment.group())) {
                 salvage(assignment);
             }
-            if (!awaitsOperator(assignment) && isBeyondDoubt(assignment.group()) && prepare(assignment.group())) {
+            if (!awaitsOperator(assignment)
+                    && isBeyondDoubt(assignment.group())
+                    && prepare(assignment.group(), assignment.seed())) {
                 try (OpenReplica replica = open(assignment)) {
                     open = Optional.of(replica);
                     damaged = false;
@@ -261,7 +264,7 @@ final class ManagedReplica {
     }
 
     /** Makes the folder fit to be opened, or says that it is not. An empty replica of a started group needs peers to learn from. */
-    private boolean prepare(GroupInfo group) throws IOException, InterruptedException {
+    private boolean prepare(GroupInfo group, Optional<Seed> seed) throws IOException, InterruptedException {
         boolean outdated = folder.exists() && (isOutgrown(group) || predatesRescue(group) || folder.has(Mark.AHEAD));
         whole = whole && !outdated;
         remains = remains.filter(_ -> !outdated);
@@ -297,12 +300,25 @@ final class ManagedReplica {
             folder.setAside();
         }
         damaged = false;
+        if (!started && seed.isPresent()) {
+            return sow(group, seed.get());
+        }
         folder.create();
         folder.set(Mark.begunAfter(group.rescue().number()), group.rescue().number() > 0);
         if (!started) {
             markWhole();
         }
         return true;
+    }
+
+    /** A voter begins with a snapshot's documents. A learner begins as a blank, which its leader fills. */
+    private boolean sow(GroupInfo group, Seed seed) throws IOException {
+        if (!group.members().contains(context.self())) {
+            folder.create();
+            return true;
+        }
+        whole = folder.makeWhole(draft -> seed.fill(draft, () -> !orders.isOver() && !retire.isDone()));
+        return whole;
     }
 
     /** It may have led alone from an old disk, and then no peer has what it acknowledged. */

@@ -1,6 +1,7 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.data.Salvage;
+import io.cutline.cluster.data.Seed;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.raft.Replica;
 import java.io.IOException;
@@ -14,8 +15,10 @@ import java.util.function.Consumer;
  *
  * @param epoch that of its index, which rises when an operator accepts a loss. The metadata has none
  * @param salvage likewise only for an index
+ * @param seed only while its index is being restored
  */
-public record ReplicaAssignment(GroupInfo group, OptionalInt epoch, Optional<Salvage> salvage, Opener opener) {
+public record ReplicaAssignment(
+        GroupInfo group, OptionalInt epoch, Optional<Salvage> salvage, Optional<Seed> seed, Opener opener) {
     public interface Opener {
         /** Opens the replica in a folder, empty if the folder is. Damage, thrown or told later, is a CorruptReplicaException. */
         Replica open(Path folder, GroupInfo group, Consumer<Throwable> onFailure) throws IOException;

@@ -36,7 +36,8 @@ public record ClusterState(
         @Added(tag = 3) Optional<Fences> fencing,
         @Added(tag = 6) Optional<History> past,
         @Added(tag = 7) List<LastServed> lastServed,
-        @Added(tag = 8) List<IndexTemplate> templates) {
+        @Added(tag = 8) List<IndexTemplate> templates,
+        @Added(tag = 20) Map<String, Repository> repositories) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
     private static final int DELETIONS_REMEMBERED = 500;
 
@@ -47,6 +48,7 @@ public record ClusterState(
         deletions = Collections.unmodifiableMap(new TreeMap<>(deletions));
         deleted = List.copyOf(deleted);
         templates = List.copyOf(templates);
+        repositories = Collections.unmodifiableMap(new TreeMap<>(repositories));
         roles = Collections.unmodifiableMap(new TreeMap<>(roles));
         fencing = fencing.filter(fences -> !fences.equals(Fences.NONE));
     }
@@ -65,7 +67,8 @@ public record ClusterState(
                 Optional.empty(),
                 Optional.empty(),
                 List.of(),
-                List.of());
+                List.of(),
+                Map.of());
     }
 
     /** A state that no group replicates. */
@@ -266,12 +269,25 @@ public record ClusterState(
                 fencing,
                 Optional.of(history),
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 
     public ClusterState withLastServed(List<LastServed> notes) {
         return new ClusterState(
-                version, nodes, indices, metadata, users, deletions, deleted, roles, fencing, past, notes, templates);
+                version,
+                nodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                notes,
+                templates,
+                repositories);
     }
 
     public ClusterState withTemplates(List<IndexTemplate> newTemplates) {
@@ -287,7 +303,25 @@ public record ClusterState(
                 fencing,
                 past,
                 lastServed,
-                newTemplates);
+                newTemplates,
+                repositories);
+    }
+
+    ClusterState withRepositories(Map<String, Repository> registered) {
+        return new ClusterState(
+                version,
+                nodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates,
+                registered);
     }
 
     public ClusterState withVoters(GroupInfo voters) {
@@ -303,7 +337,8 @@ public record ClusterState(
                 fencing,
                 past,
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 
     public ClusterState withVersion(long newVersion) {
@@ -319,7 +354,8 @@ public record ClusterState(
                 fencing,
                 past,
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
@@ -335,7 +371,8 @@ public record ClusterState(
                 fencing,
                 past,
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 
     /** As {@link #withNodes}, and it remembers the leases of the processes that cease to be listed as up. */
@@ -357,7 +394,8 @@ public record ClusterState(
                 fencing,
                 past,
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 
     public ClusterState withEachIndex(UnaryOperator<IndexInfo> change) {
@@ -373,7 +411,8 @@ public record ClusterState(
                 fencing,
                 past,
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 
     public ClusterState withFences(Fences fences) {
@@ -389,7 +428,8 @@ public record ClusterState(
                 Optional.of(fences),
                 past,
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 
     /** For metadata that goes on from here although it may have gone further: it may have revoked any right, and listed any process. */
@@ -412,7 +452,8 @@ public record ClusterState(
                 fencing,
                 past,
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 
     public ClusterState withIndex(IndexInfo index) {
@@ -430,7 +471,8 @@ public record ClusterState(
                 fencing,
                 past,
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {
@@ -441,7 +483,19 @@ public record ClusterState(
                 .toList();
         List<UUID> last = all.subList(Math.max(0, all.size() - DELETIONS_REMEMBERED), all.size());
         return new ClusterState(
-                version, nodes, indices, metadata, users, changed, last, roles, fencing, past, lastServed, templates);
+                version,
+                nodes,
+                indices,
+                metadata,
+                users,
+                changed,
+                last,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates,
+                repositories);
     }
 
     /**
@@ -452,7 +506,19 @@ public record ClusterState(
         List<UUID> kept = new ArrayList<>(deleted);
         deletions.values().stream().filter(overridden).map(Deletion::index).forEach(kept::remove);
         return new ClusterState(
-                version, nodes, indices, metadata, users, deletions, kept, roles, fencing, past, lastServed, templates);
+                version,
+                nodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                kept,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates,
+                repositories);
     }
 
     /** Without the index of this name, or its deletion. */
@@ -478,7 +544,8 @@ public record ClusterState(
                 fencing,
                 past,
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -501,6 +568,7 @@ public record ClusterState(
                 fencing,
                 past,
                 lastServed,
-                templates);
+                templates,
+                repositories);
     }
 }

@@ -7,6 +7,7 @@ import io.cutline.core.wire.Added;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.lucene.util.BytesRef;
@@ -32,11 +33,13 @@ public record IndexInfo(
         List<GroupInfo> groups,
         @Added(tag = 1) Map<String, AliasWrites> aliases,
         @Added(tag = 2) long aliasedIn,
-        @Added(tag = 10) boolean lostWrites) {
+        @Added(tag = 10) boolean lostWrites,
+        @Added(tag = 20) Optional<Restoring> restoring) {
     public static final int MAX_ALIASES = 1000;
 
     public IndexInfo {
         aliases = aliases.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(aliases));
+        restoring = open ? Optional.empty() : restoring;
     }
 
     public IndexInfo(
@@ -47,7 +50,7 @@ public record IndexInfo(
             IndexSettings settings,
             Mapping mapping,
             List<GroupInfo> groups) {
-        this(name, uuid, epoch, open, settings, mapping, groups, Map.of(), 0, false);
+        this(name, uuid, epoch, open, settings, mapping, groups, Map.of(), 0, false, Optional.empty());
     }
 
     /** The shard that holds a document. This is part of the format on disk. */
@@ -56,8 +59,29 @@ public record IndexInfo(
     }
 
     /** Not INDEX_NOT_FOUND, since the name is taken. */
-    public static CutlineException notOpen(String name) {
-        return ErrorCode.UNAVAILABLE.error("index [", name, "] exists, but some of its shards have no leader yet");
+    public CutlineException notOpen() {
+        return ErrorCode.UNAVAILABLE.error(describeNotOpen());
+    }
+
+    public String describeNotOpen() {
+        return restoring
+                .map(source -> source.describe(this))
+                .orElse("index [" + name + "] exists, but some of its shards have no leader yet");
+    }
+
+    public IndexInfo restoredFrom(Restoring source) {
+        return new IndexInfo(
+                name,
+                uuid,
+                epoch,
+                open,
+                settings,
+                mapping,
+                groups,
+                aliases,
+                aliasedIn,
+                lostWrites,
+                Optional.of(source));
     }
 
     public int shardOf(String id) {
@@ -65,11 +89,13 @@ public record IndexInfo(
     }
 
     public IndexInfo withMapping(Mapping newer) {
-        return new IndexInfo(name, uuid, epoch, open, settings, newer, groups, aliases, aliasedIn, lostWrites);
+        return new IndexInfo(
+                name, uuid, epoch, open, settings, newer, groups, aliases, aliasedIn, lostWrites, restoring);
     }
 
     public IndexInfo withSettings(IndexSettings newer) {
-        return new IndexInfo(name, uuid, epoch, open, newer, mapping, groups, aliases, aliasedIn, lostWrites);
+        return new IndexInfo(
+                name, uuid, epoch, open, newer, mapping, groups, aliases, aliasedIn, lostWrites, restoring);
     }
 
     public IndexInfo withGroups(List<GroupInfo> changed) {
@@ -83,11 +109,12 @@ public record IndexInfo(
                 changed,
                 aliases,
                 aliasedIn,
-                lostWrites);
+                lostWrites,
+                restoring);
     }
 
     public IndexInfo withLostWrites() {
-        return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, aliases, aliasedIn, true);
+        return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, aliases, aliasedIn, true, restoring);
     }
 
     public String describeLoss() {
@@ -100,11 +127,12 @@ public record IndexInfo(
     }
 
     public IndexInfo inEpoch(int later) {
-        return new IndexInfo(name, uuid, later, open, settings, mapping, groups, aliases, aliasedIn, false);
+        return new IndexInfo(name, uuid, later, open, settings, mapping, groups, aliases, aliasedIn, false, restoring);
     }
 
     public IndexInfo withAliases(Map<String, AliasWrites> changed, long version) {
-        return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, changed, version, lostWrites);
+        return new IndexInfo(
+                name, uuid, epoch, open, settings, mapping, groups, changed, version, lostWrites, restoring);
     }
 
     public List<GroupInfo> groupsOn(String node) {
