@@ -1,6 +1,7 @@
 package io.cutline.shard.slab;
 
 import io.cutline.core.memory.ChildPool;
+import io.cutline.shard.memory.HugePages;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicInteger;

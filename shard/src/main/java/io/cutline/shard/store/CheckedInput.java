@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.memory.ReadAhead;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.Objects;
@@ -33,6 +34,7 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
     private boolean owner;
 
     private IndexInput source;
+    private ReadAhead ahead;
     private byte[] block;
     // The part of this slice that the block holds, and where in the slice the block's first byte would be.
     private long heldFrom;
@@ -96,10 +98,12 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
         }
         if (block == null) {
             source = file.input().clone();
+            ahead = new ReadAhead(source);
             block = new byte[BLOCK_BYTES];
         }
         int number = (int) ((start + at) / BLOCK_BYTES);
         heldTo = heldFrom;
+        ahead.reach(start + at);
         // First, so that its miss of the CPU's cache overlaps the block's.
         int expected = file.checksums().get(number);
         if (readBlock(source, number, block) != expected) {

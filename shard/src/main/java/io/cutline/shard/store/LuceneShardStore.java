@@ -15,6 +15,7 @@ import io.cutline.shard.ShardStore;
 import io.cutline.shard.codec.CodeTables;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.memory.ReadAhead;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.LocalNumberings;
 import io.cutline.shard.projection.Projections;
@@ -110,7 +111,7 @@ public final class LuceneShardStore implements ShardStore {
 
     /** No lock file: the node locks its whole data folder. */
     static Directory map(Path folder) throws IOException {
-        return new MMapDirectory(folder, NoLockFactory.INSTANCE);
+        return ReadAhead.takeOver(new MMapDirectory(folder, NoLockFactory.INSTANCE));
     }
 
     /** Keeps join indices in this folder, and takes them from there as their shards open. Call it before any does. */
