@@ -5,8 +5,7 @@
 client=               # the client's host. SETTINGS must set this too, and may set the rest
 files_port=8240
 replicas=2
-warm_rounds=20        # the most rounds of warming, which ends sooner once the join indices have stopped growing
-least_rounds=3
+warm_rounds=20        # the most rounds of warming, which ends sooner once every join finds its index and those have stopped growing
 supplier_changes=3600000 # an hour's worth, made before anything is timed
 round=20              # seconds for each, and for the writes alone
 rates=(25 50 100 200) # joins a second, tried in turn for $warmup and $healthy seconds each
@@ -18,7 +17,7 @@ checked=3000          # answers
 check_heap=24g        # a part takes about 80 bytes for each order and 400 for each supplier. The node is stopped first
 
 kinds=(latest spend top buyer search threeway idle)
-stages=(fill warm age writes search kinds join check)
+stages=(fill warm age writes search kinds plans export check)
 
 publish_folder() {
   mkdir -p "$work/public"
@@ -132,13 +131,14 @@ stage_fill() {
 }
 
 stage_warm() {
-  local bytes=0 before number
+  local bytes=0 declined=0 bytes_before declined_before number
   for ((number = 1; number <= warm_rounds; number++)); do
     alone $((round + 120)) --connections 4 --duration "$round"
-    snapshot "warm-$number"
-    before=$bytes bytes=$(total "warm-$number" 'cutline_memory_bytes{use="projections"}')
-    note "round $number: the projections take $((bytes >> 20)) MB"
-    if ((number >= least_rounds && bytes < before + before / 50)); then break; fi
+    snapshot warm
+    bytes_before=$bytes bytes=$(total warm 'cutline_memory_bytes{use="projections"}')
+    declined_before=$declined declined=$(total warm cutline_joins_declined_total)
+    note "round $number: the projections take $((bytes >> 20)) MB, and $((declined - declined_before)) joins found no index"
+    if ((declined == declined_before && bytes < bytes_before + bytes_before / 200)); then break; fi
   done
 }
 
@@ -174,19 +174,30 @@ stage_kinds() {
   done
 }
 
-# The German suppliers rated 4 or more and all their orders: as sums, and then row by row.
-stage_join() {
-  local german="s.country = 'DE' AND s.rating >= 4"
-  sql "SELECT count(DISTINCT s.domain) FROM suppliers s WHERE $german"
-  sql "EXPLAIN ANALYZE SELECT s.category, count(*), sum(o.amount_cents) FROM orders o JOIN suppliers s ON o.domain = s.domain WHERE $german GROUP BY 1"
-  alone 30 --query aggregate --duration 3
+# The heaviest query of each kind.
+stage_plans() {
+  local join="orders o JOIN suppliers s ON o.domain = s.domain" german="s.country = 'DE' AND s.rating >= 3"
+  local year="o.created_at >= '2026-01-01'" sums="count(*), sum(o.amount_cents)" query
+  for query in \
+    "o._id, o.amount_cents, o.created_at, s.name FROM $join WHERE $german ORDER BY o.created_at DESC, o._id, s._id LIMIT 100" \
+    "s.category, $sums FROM $join WHERE $german AND $year GROUP BY 1" \
+    "s.domain, sum(o.amount_cents) FROM $join WHERE s.category = 'cat00' AND s.verified AND o.status = 'open' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20" \
+    "o._id, o.status, s.name, s.rating FROM ${join/JOIN/LEFT JOIN} WHERE o.buyer_id = 0 AND $year" \
+    "b.region, $sums FROM $join JOIN buyers b ON o.buyer_id = b.buyer_id WHERE $german AND b.tier = 't0' AND $year GROUP BY 1" \
+    "count(*) FROM suppliers s WHERE s.country = 'DE' AND NOT EXISTS (SELECT 1 FROM orders o WHERE o.domain = s.domain AND $year)"; do
+    sql "EXPLAIN ANALYZE SELECT $query"
+  done
+}
+
+stage_export() {
   alone "$export_limit" --query export
-  snapshot end
 }
 
 stage_check() {
-  local number
-  tool parts divide "$count" "$checked"
+  local number options=()
+  mapfile -t options < <(awk '$2 == "timed" { for (i = 6; i <= NF; i++) printf "@%d\n", $3 + $4 + $5 * (i - 6) }' "$results/events" |
+    date -u -f - +--fault-at=%FT%TZ)
+  tool parts divide "$count" "$checked" "${options[@]}" | note_lines
   for number in "${!hosts[@]}"; do publish "part-$number" "$work/records/parts/$number" .; done
   for number in "${!hosts[@]}"; do
     await "${hosts[number]}" results "$results/servers/${hosts[number]}"

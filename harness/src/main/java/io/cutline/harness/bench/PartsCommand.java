@@ -9,8 +9,12 @@ import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Share;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,6 +27,7 @@ import picocli.CommandLine.Parameters;
 final class PartsCommand {
     private static final int WRONG_SHOWN = 3;
     private static final int VOID = 1;
+    private static final Duration JUST_AFTER = Duration.ofMillis(600);
 
     @Option(
             names = "--records",
@@ -35,12 +40,26 @@ final class PartsCommand {
     void divide(
             @Parameters(paramLabel = "N", description = "How many parts.") int count,
             @Parameters(paramLabel = "ANSWERS", description = "The most to check. The kinds of query take turns.")
-                    int most)
+                    int most,
+            @Option(
+                            names = "--fault-at",
+                            paramLabel = "TIME",
+                            description = "An instant. The answers that came just after it are chosen first.")
+                    List<Instant> faults)
             throws IOException {
         var records = new Records(folder);
         Dataset data = records.dataset();
-        List<Answer> chosen =
-                Verdict.inTurns(records.keptAnswers()).stream().limit(most).toList();
+        Predicate<Answer> metFault = answer -> faults != null
+                && faults.stream()
+                        .map(fault -> Duration.between(fault, answer.received()))
+                        .anyMatch(since -> since.isPositive() && since.compareTo(JUST_AFTER) < 0);
+        List<Answer> chosen = Verdict.inTurns(records.keptAnswers()).stream()
+                .sorted(Comparator.comparing(answer -> !metFault.test(answer)))
+                .limit(most)
+                .toList();
+        System.out.printf(
+                "Chose %d answers, of which %d came within %d ms of a fault%n",
+                chosen.size(), chosen.stream().filter(metFault).count(), JUST_AFTER.toMillis());
         List<Records> parts = IntStream.range(0, count).mapToObj(records::part).toList();
         for (Records part : parts) {
             part.noteLoad(data);

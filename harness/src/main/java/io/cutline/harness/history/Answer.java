@@ -2,6 +2,11 @@ package io.cutline.harness.history;
 
 import io.cutline.harness.workload.Query;
 import java.io.Serializable;
+import java.time.Instant;
 
-/** What the cluster answered to a query, and at which cut, as {@link Cut#seqNos} has it. */
-public record Answer(Query query, String seqNos, Digest digest) implements Serializable {}
+/** What the cluster answered to a query, at which cut, as {@link Cut#seqNos} has it, and when the last row came. */
+public record Answer(Query query, String seqNos, Digest digest, Instant received) implements Serializable {
+    public Answer(Query query, String seqNos, Digest digest) {
+        this(query, seqNos, digest, Instant.now());
+    }
+}
