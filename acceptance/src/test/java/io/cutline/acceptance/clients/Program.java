@@ -3,8 +3,10 @@ package io.cutline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 
 /** A finished run of an outside program, with its two output streams merged. */
@@ -24,21 +26,28 @@ record Program(int exitCode, String output) {
         return Path.of(System.getProperty("java.home"), "bin", tool).toString();
     }
 
-    /** Fetches what the pom in that folder of {@code src/test} lists, and gives the class path. */
-    static String jarsOf(String folder) throws IOException {
+    /**
+     * Fetches what the pom in that folder of {@code src/test} lists, and gives the class path. The JVMs that run tests take turns, since
+     * neither Maven's downloads nor its copies are safe to make twice at once.
+     */
+    static synchronized String jarsOf(String folder) throws IOException {
         Path jars = HOME.resolve("acceptance/target").resolve(folder);
         String pom = HOME + "/acceptance/src/test/" + folder + "/pom.xml";
-        run(
-                        Map.of(),
-                        "mvn",
-                        "-B",
-                        "-q",
-                        "-f",
-                        pom,
-                        "dependency:copy-dependencies",
-                        "-Dmdep.prependGroupId",
-                        "-DoutputDirectory=" + jars)
-                .require();
+        try (var turns = FileChannel.open(
+                        jars.resolveSibling("maven.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = turns.lock()) {
+            run(
+                            Map.of(),
+                            "mvn",
+                            "-B",
+                            "-q",
+                            "-f",
+                            pom,
+                            "dependency:copy-dependencies",
+                            "-Dmdep.prependGroupId",
+                            "-DoutputDirectory=" + jars)
+                    .require();
+        }
         return jars + "/*";
     }
 
