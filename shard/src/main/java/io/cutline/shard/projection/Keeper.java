@@ -1,5 +1,6 @@
 package io.cutline.shard.projection;
 
+import com.google.common.collect.Lists;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.LiveShard;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -39,7 +41,7 @@ final class Keeper {
     private static final int BYTES_PER_ROW = 7;
 
     private static final int BYTES_PER_CODE = 3;
-    private static final int BYTES_PER_TEXT = 8;
+    private static final int BYTES_PER_TEXT = 6;
 
     private static final int TICKS_AFTER_FAILURE = 30;
     private static final int TICKS_AFTER_OVERRUN = 4;
@@ -251,14 +253,18 @@ final class Keeper {
 
     /** Shards that join again have their rows twice for a while, so they take turns where room is short. */
     private void extend(
-            Projection kept, List<LiveShard> shards, ToLongFunction<LiveShard> start, List<Stored> columns, Crew crew) {
+            Projection kept, List<LiveShard> unfit, ToLongFunction<LiveShard> start, List<Stored> columns, Crew crew) {
         List<Stored> added = columns.stream()
                 .filter(column -> !kept.members().stream()
                         .allMatch(member -> member.columns().contains(column)))
                 .toList();
         long rowBytes = BYTES_PER_ROW + bytesOf(columns);
         try {
-            requireRoom(Workshop.rowsOf(shards) * bytesOf(added));
+            requireRoom(Workshop.rowsOf(unfit) * bytesOf(added));
+            if (!widen(kept, added, crew)) {
+                return;
+            }
+            List<LiveShard> shards = lacking(kept, unfit, columns);
             for (int from = 0, to = 0; from < shards.size(); from = to) {
                 long room = (workshop.pool().allowanceBytes() - workshop.pool().usedBytes()) / 2;
                 do {
@@ -283,17 +289,50 @@ final class Keeper {
     private void admit(
             Projection into, List<LiveShard> shards, ToLongFunction<LiveShard> start, List<Stored> columns, Crew crew) {
         into.admit(shards, start, columns, wanted.aids(), crew);
-        shards.stream()
-                .map(into::memberOf)
-                .filter(Objects::nonNull)
-                .flatMap(member ->
-                        columns.stream().filter(column -> !member.columns().contains(column)))
-                .distinct()
-                .forEach(lost -> {
-                    warn("cannot hold " + (lost.isText() ? "the wide text of " : "the dictionary of ")
-                            + lost.field().column().name());
-                    wanted.noteLost(lost);
-                });
+        noteLosses(shards.stream().map(into::memberOf).filter(Objects::nonNull).toList(), columns);
+    }
+
+    /** Adds those of some columns whose fields it has in no way, one by one where room is short. False if one could not be copied. */
+    private boolean widen(Projection kept, List<Stored> columns, Crew crew) {
+        List<Stored> held = plan(kept, crew.checkpoint()).columns();
+        List<Stored> added = columns.stream()
+                .filter(column -> held.stream().noneMatch(other -> other.field().equals(column.field())))
+                .toList();
+        if (added.isEmpty()) {
+            return true;
+        }
+        if (!kept.slabs().allHave(held)) {
+            tidy(crew.checkpoint());
+        }
+        long rows = Workshop.rowsOf(workshop.shardsOf(index, key));
+        for (List<Stored> some :
+                Lists.partition(added, workshop.pool().makeRoom(2 * rows * bytesOf(added)) ? added.size() : 1)) {
+            List<Stored> before = plan(kept, crew.checkpoint()).columns();
+            if (kept.slabs().allHave(before)) {
+                new Widening(kept, some, crew)
+                        .run(Stream.concat(before.stream(), some.stream())
+                                .sorted(Stored.BY_NAME)
+                                .toList());
+                if (noteLosses(kept.members(), some)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Says whether members that were given these columns lack any. */
+    private boolean noteLosses(List<Member> members, List<Stored> columns) {
+        List<Stored> losses = columns.stream()
+                .filter(column ->
+                        !members.stream().allMatch(member -> member.columns().contains(column)))
+                .toList();
+        for (Stored lost : losses) {
+            warn("cannot hold " + (lost.isText() ? "the wide text of " : "the dictionary of ")
+                    + lost.field().column().name());
+            wanted.noteLost(lost);
+        }
+        return !losses.isEmpty();
     }
 
     private static long bytesOf(List<Stored> columns) {

@@ -14,9 +14,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
- * One copy of a shard's rows in a projection. To get more columns a shard joins again, as another member, and the first then leaves.
+ * One copy of a shard's rows in a projection. To hold a column in another way a shard joins again, as another member, and the first then leaves.
  * Thread-safe.
  */
 final class Member {
@@ -29,8 +31,11 @@ final class Member {
     final LiveShard shard;
     private final String holder = "projection " + UUID.randomUUID();
 
-    /** Those that all its rows have. It can only lose some. */
+    /** Those that all its rows have. */
     private volatile List<Stored> columns;
+
+    /** Those that its new rows get. They are more while it is being widened. */
+    private volatile List<Stored> copied;
 
     /** Its rows are exact at the numbers from the one to the other. */
     private volatile long floor;
@@ -44,6 +49,7 @@ final class Member {
         this.number = number;
         this.shard = shard;
         this.columns = columns;
+        copied = columns;
         floor = seqNo;
         followed = seqNo;
         lowestRead = seqNo;
@@ -76,6 +82,31 @@ final class Member {
         if (!columns.stream().allMatch(wanted)) {
             columns = columns.stream().filter(wanted).toList();
         }
+        if (!copied.stream().allMatch(wanted)) {
+            copied = copied.stream().filter(wanted).toList();
+        }
+    }
+
+    boolean copies(Stored column) {
+        return copied.contains(column);
+    }
+
+    /** Has its new rows get more columns, and gives a reader of all the others that any scan may still see. Null if it had to leave. */
+    synchronized PartsReader startWidening(List<Stored> added) {
+        if (gone || !(shard.openReader(followed) instanceof Shard.Opened.Ready(PartsReader reader))) {
+            leave();
+            return null;
+        }
+        // The floor is read after the reader was opened, so it covers every merge that the reader sees.
+        raiseFloor(shard.floorSeqNo());
+        copied = Stream.concat(columns.stream(), added.stream()).toList();
+        return reader;
+    }
+
+    /** @param shared gives one list for all that are equal */
+    synchronized void endWidening(boolean done, UnaryOperator<List<Stored>> shared) {
+        columns = shared.apply(done ? copied : columns);
+        copied = columns;
     }
 
     /** The nearest number to this that it is exact at. */
@@ -150,7 +181,7 @@ final class Member {
     /** Those after a number, unless they had ended by the one that it has followed to. */
     private void addNew(PartsReader reader, long after, PartRows source, Slabs slabs, Runnable afterMany)
             throws IOException {
-        LooseRows rows = new LooseRows(columns);
+        LooseRows rows = new LooseRows(copied);
         for (Part part : reader.parts()) {
             int from = part.rowsThrough(after);
             int to = from == part.rows() ? from : part.rowsThrough(reader.seqNo());

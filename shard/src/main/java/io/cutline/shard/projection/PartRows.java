@@ -36,8 +36,37 @@ record PartRows(SharedField key, KeyIds ids) {
      */
     void copy(Member member, Part part, int from, int to, IntPredicate wanted, LooseRows into, Runnable afterSome)
             throws IOException {
-        List<Stored> columns = into.columns();
         Codes keys = keyCodes(part, to, to - from);
+        copyAdded(member, part, from, to, into, afterSome, (rows, all, values) -> {
+            int count = 0;
+            for (int i = 0; i < all; i++) {
+                rows[count] = rows[i];
+                count += wanted.test(rows[i]) ? 1 : 0;
+            }
+            readIds(part, keys, rows, count, values);
+            return addKeyed(member, part, rows, values, count, into);
+        });
+    }
+
+    /** The same for all of a part's first rows, whatever their keys, which it does not read. */
+    static void copyUnkeyed(Member member, Part part, int to, LooseRows into, Runnable afterSome) throws IOException {
+        copyAdded(member, part, 0, to, into, afterSome, (rows, count, _) -> {
+            for (int i = 0; i < count; i++) {
+                into.add(KeyIds.NONE, RowName.of(member.number, part.seqNo(rows[i])));
+            }
+            return count;
+        });
+    }
+
+    private interface Adder {
+        /** Keeps, in place, the rows that it has added, and counts them. */
+        int add(int[] rows, int count, long[] scratch) throws IOException;
+    }
+
+    private static void copyAdded(
+            Member member, Part part, int from, int to, LooseRows into, Runnable afterSome, Adder adder)
+            throws IOException {
+        List<Stored> columns = into.columns();
         Codes[] codes = new Codes[columns.size()];
         for (int column = 0; column < codes.length; column++) {
             afterSome.run();
@@ -47,20 +76,18 @@ record PartRows(SharedField key, KeyIds ids) {
         int[] rows = new int[Math.min(ROWS_AT_ONCE, to - from)];
         long[] values = new long[rows.length];
         for (int start = from; start < to; start += ROWS_AT_ONCE) {
-            int count = 0;
-            for (int row = start, end = Math.min(to, start + ROWS_AT_ONCE); row < end; row++) {
-                rows[count] = row;
-                count += wanted.test(row) ? 1 : 0;
+            int all = Math.min(ROWS_AT_ONCE, to - start);
+            for (int i = 0; i < all; i++) {
+                rows[i] = start + i;
             }
             int first = into.size();
-            readIds(part, keys, rows, count, values);
-            count = addKeyed(member, part, rows, values, count, into);
+            int count = adder.add(rows, all, values);
             for (int column = 0; column < codes.length; column++) {
                 Stored stored = columns.get(column);
                 if (codes[column] != null) {
                     copyCodes(codes[column], rows, count, values, into, first, column);
                 } else if (!stored.isText()
-                        || !member.columns().contains(stored)
+                        || !member.copies(stored)
                         || !copyTexts(part, rows, count, textRoom, into, first, column)) {
                     member.keepColumns(other -> !other.equals(stored));
                 }

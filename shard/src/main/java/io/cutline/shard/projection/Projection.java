@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -282,7 +281,7 @@ final class Projection implements AutoCloseable {
                 .distinct()
                 .flatMap(List::stream)
                 .distinct()
-                .sorted(Comparator.comparing(column -> column.field().column().name()))
+                .sorted(Stored.BY_NAME)
                 .toList();
         return new Rewrite(columns, settled, crowded, aids, checkpoint);
     }

@@ -78,17 +78,9 @@ public final class Loader implements AutoCloseable {
             slots.add(homes.slotOf(homeOfRow[row]));
         }
         List<Picked> picked = List.of(new Picked(source, rows, null, rows.length));
-        Table table =
-                new TableWriter(picked, upTo(rows.length), names, pile.memory(), checkpoint).write(source.columns());
+        Table table = new TableWriter(picked, TableWriter.upTo(rows.length), names, pile.memory(), checkpoint)
+                .write(source.columns());
         pile.chunks().add(new Chunk(table, slots.finish()));
-    }
-
-    private static int[] upTo(int count) {
-        int[] all = new int[count];
-        for (int i = 0; i < count; i++) {
-            all[i] = i;
-        }
-        return all;
     }
 
     long rows(int slab) {
@@ -104,7 +96,7 @@ public final class Loader implements AutoCloseable {
             for (int row = 0; row < slots.length; row++) {
                 slots[row] = (int) chunk.slots().get(row);
             }
-            all.add(new Picked(chunk.table(), upTo(slots.length), slots, slots.length));
+            all.add(new Picked(chunk.table(), TableWriter.upTo(slots.length), slots, slots.length));
         }
         return all;
     }

@@ -104,6 +104,12 @@ public final class LooseRows implements Rows {
 
         int add(int key, int sourceRow) {
             int row = LooseRows.this.add(key, source.name(sourceRow));
+            fill(row, sourceRow);
+            return row;
+        }
+
+        /** Sets the values that the source has, and leaves the row's others as they are. */
+        void fill(int row, int sourceRow) {
             one[0] = sourceRow;
             for (int column = 0; column < codes.length; column++) {
                 if (codes[column] != null && !codes[column].isNull(sourceRow)) {
@@ -114,7 +120,6 @@ public final class LooseRows implements Rows {
                     texts[column].copy(sourceRow, text, start);
                 }
             }
-            return row;
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Rows in the order of their slots, and then of their names. There is no entry for a key: a block of 64 slots says which have rows
- * and where those lie, and a bit marks each slot's first row. It never changes, but for the {@link Aids} that one thread may add.
+ * and where those lie, and a bit marks each slot's first row. It never changes, but for the columns and {@link Aids} that one thread may add.
  */
 final class Run {
     private static final int ROWS_AT_ONCE = 1024;
@@ -17,10 +17,12 @@ final class Run {
     /** Each row's home by a {@link Link}, plus one. 0 says nothing, since a key may get its home later. */
     record LinkedHomes(BitFields homes, NativeMemory memory) {}
 
-    /** Stands for it, without holding it. */
-    final Object identity = new Object();
+    /** Stands for it and its columns, without holding it. */
+    volatile Object identity = new Object();
 
-    private final Table table;
+    /** Whoever needs a later column has learnt of that after it was set here. */
+    private Table table;
+
     final MemorySegment directory;
     final MemorySegment firsts;
     private final int blocks;
@@ -47,6 +49,13 @@ final class Run {
 
     Table table() {
         return table;
+    }
+
+    /** The caller has retained its memory. */
+    void widen(Supplement supplement, Runnable checkpoint) {
+        table = TableWriter.of(supplement.along(table, checkpoint), new long[table.size()], memory, checkpoint)
+                .addTo(table, supplement.columns());
+        identity = new Object();
     }
 
     NativeMemory memory() {

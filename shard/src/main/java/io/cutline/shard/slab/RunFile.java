@@ -25,11 +25,7 @@ record RunFile(Blobs blobs, List<Stored> columns) {
             put(table.seqNos(), out);
             for (Stored column : columns) {
                 if (column.isText()) {
-                    PackedTexts texts = table.uncoded().get(column);
-                    put(texts.starts(), out);
-                    put(texts.ends(), out);
-                    put(texts.letters(), out);
-                    blobs.put(MemorySegment.ofArray(texts.alphabet()), out);
+                    put(table.texts(column), out);
                 } else {
                     put(table.codes(column), out);
                 }
@@ -52,14 +48,7 @@ record RunFile(Blobs blobs, List<Stored> columns) {
                         new HashMap<>());
                 for (Stored column : columns) {
                     if (column.isText()) {
-                        table.uncoded()
-                                .put(
-                                        column,
-                                        new PackedTexts(
-                                                getFields(in, memory),
-                                                getFields(in, memory),
-                                                getFields(in, memory),
-                                                Blobs.getBytes(in)));
+                        table.uncoded().put(column, getTexts(in, memory));
                     } else {
                         table.coded().put(column, getColumn(in, column.dictionary(), memory));
                     }
@@ -70,6 +59,27 @@ record RunFile(Blobs blobs, List<Stored> columns) {
             memory.close();
             throw e;
         }
+    }
+
+    private void put(Rows.Texts texts, DataOutput out) throws IOException {
+        out.writeByte((byte) (texts instanceof ShortTexts ? 1 : 0));
+        if (texts instanceof ShortTexts(BitFields fields, byte[] alphabet)) {
+            put(fields, out);
+            blobs.put(MemorySegment.ofArray(alphabet), out);
+        } else {
+            var packed = (PackedTexts) texts;
+            put(packed.starts(), out);
+            put(packed.ends(), out);
+            put(packed.letters(), out);
+            blobs.put(MemorySegment.ofArray(packed.alphabet()), out);
+        }
+    }
+
+    private Rows.Texts getTexts(DataInput in, NativeMemory memory) throws IOException {
+        return in.readByte() == 1
+                ? new ShortTexts(getFields(in, memory), Blobs.getBytes(in))
+                : new PackedTexts(
+                        getFields(in, memory), getFields(in, memory), getFields(in, memory), Blobs.getBytes(in));
     }
 
     private void put(PackedColumn column, DataOutput out) throws IOException {

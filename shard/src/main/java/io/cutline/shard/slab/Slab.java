@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
 
 /** A run, and what has been written since. One thread at a time changes it, and any may read a {@link SlabView}. */
@@ -12,7 +13,7 @@ final class Slab {
 
     private final Run run;
     private final Ends runEnds;
-    private final LooseRows tail;
+    private volatile LooseRows tail;
     private final Ends tailEnds = new Ends(0);
     private final LongIntHashMap tailRowsByName = new LongIntHashMap();
     private final BitSet present;
@@ -71,6 +72,22 @@ final class Slab {
         int row = copier.add(slot, sourceRow);
         tailRowsByName.put(tail.name(row), row);
         present.set(RowName.member(tail.name(row)));
+    }
+
+    /** Gives the tail these columns, of which the new ones are NULL. */
+    void widenTail(List<Stored> columns) {
+        LooseRows wider = new LooseRows(columns);
+        LooseRows.Copier copier = wider.copierFrom(tail);
+        IntStream.range(0, tail.size()).forEach(row -> copier.add(tail.keys()[row], row));
+        tail = wider;
+        publish();
+    }
+
+    /** No scan reads those columns yet. */
+    void fillTail(Supplement supplement) {
+        LooseRows.Copier copier = tail.copierFrom(supplement.along(tail, () -> {}));
+        IntStream.range(0, tail.size()).forEach(row -> copier.fill(row, row));
+        publish();
     }
 
     void publish() {

@@ -14,6 +14,7 @@ public final class SlabImage implements AutoCloseable {
     final int[] unnumbered;
     private final LooseRows tail;
     private final BitSet vacated;
+    private final Object runIdentity;
     private boolean held = true;
 
     /** The caller has retained the run's memory for it. */
@@ -21,12 +22,13 @@ public final class SlabImage implements AutoCloseable {
         this.slab = slab;
         this.unnumbered = unnumbered;
         tail = slab.view().tail;
+        runIdentity = slab.run().identity;
         vacated = (BitSet) slab.vacated().clone();
     }
 
     /** The same for as long as the slab has the same run, and holds none of its memory. */
     public Object runIdentity() {
-        return slab.run().identity;
+        return runIdentity;
     }
 
     public long runBytes() {
@@ -34,7 +36,7 @@ public final class SlabImage implements AutoCloseable {
     }
 
     public List<Stored> columns() {
-        return slab.columns();
+        return tail.columns();
     }
 
     public String writeRun(Blobs blobs) throws IOException {

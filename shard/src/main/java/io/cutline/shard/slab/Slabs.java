@@ -120,10 +120,10 @@ public final class Slabs implements AutoCloseable {
         return new Loader(homes, pool, cache.lendableBytes());
     }
 
-    /** How many slabs there is surely heap to {@link #load} at once, if that is more than one. */
+    /** How many slabs there is surely heap to write at once, if that is more than one. The loader may be null. */
     public int loadsAtOnce(Loader loader) {
         long most = IntStream.range(0, count())
-                .mapToLong(slab -> rowsOf(slab) + loader.rows(slab))
+                .mapToLong(slab -> rowsOf(slab) + (loader == null ? 0 : loader.rows(slab)))
                 .max()
                 .orElseThrow();
         return Math.clamp(cache.lendableBytes() / 4 * 3 / (RunWriter.HEAP_BYTES_PER_ROW * most + 1), 1, count());
@@ -273,11 +273,7 @@ public final class Slabs implements AutoCloseable {
     private void rewrite(int number, Rewrite rewrite, Loader loader, Homes.Relayout relayout) {
         Slab old = slabs.get(number);
         SlabView view = old == null ? null : old.view();
-        long rows = (loader == null ? 0 : loader.rows(number)) + rowsOf(number);
-        long heapBytes = RunWriter.HEAP_BYTES_PER_ROW * rows;
-        if (rows >= ArrayUtil.MAX_ARRAY_LENGTH || !cache.tryLend(heapBytes)) {
-            throw new NoRoomException();
-        }
+        long heapBytes = borrowFor((loader == null ? 0 : loader.rows(number)) + rowsOf(number));
         Run run;
         try {
             List<Picked> sources = new ArrayList<>();
@@ -386,6 +382,48 @@ public final class Slabs implements AutoCloseable {
         };
         view.runEnds.forEach(again);
         view.tailEnds.forEach(again);
+    }
+
+    /** Whether each slab has just these. */
+    public boolean allHave(List<Stored> columns) {
+        return written().allMatch(slab -> slab.columns().equals(columns));
+    }
+
+    /**
+     * Has the rows that are added from now on keep more columns. The others get them from what this gives.
+     *
+     * @param members more than any member's number
+     */
+    public synchronized Supplement startWidening(List<Stored> all, List<Stored> added, int members) {
+        written().forEach(slab -> slab.widenTail(all));
+        return new Supplement(added, members, pool);
+    }
+
+    /** No row moves. Several threads may do it for different slabs. */
+    public void widen(int number, Supplement supplement, Runnable checkpoint) {
+        Slab slab = slabs.get(number);
+        if (!slab.run().memory().tryRetain()) {
+            throw new NoRoomException();
+        }
+        try (NativeMemory _ = slab.run().memory()) {
+            long heapBytes = borrowFor(slab.run().table().size());
+            try {
+                slab.run().widen(supplement, checkpoint);
+            } finally {
+                cache.takeBack(heapBytes);
+            }
+        }
+        synchronized (this) {
+            slab.fillTail(supplement);
+        }
+    }
+
+    private long borrowFor(long rows) {
+        long heapBytes = RunWriter.HEAP_BYTES_PER_ROW * rows;
+        if (rows >= ArrayUtil.MAX_ARRAY_LENGTH || !cache.tryLend(heapBytes)) {
+            throw new NoRoomException();
+        }
+        return heapBytes;
     }
 
     /** Whether some key with an unnumbered home may have got a number since. */

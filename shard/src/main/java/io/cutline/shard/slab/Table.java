@@ -14,7 +14,7 @@ record Table(
         PackedColumn members,
         PackedColumn seqNos,
         Map<Stored, PackedColumn> coded,
-        Map<Stored, PackedTexts> uncoded)
+        Map<Stored, Texts> uncoded)
         implements Rows {
     @Override
     public long name(int row) {

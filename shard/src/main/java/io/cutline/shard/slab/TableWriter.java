@@ -1,6 +1,5 @@
 package io.cutline.shard.slab;
 
-import com.google.common.primitives.Bytes;
 import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.Packing;
 import java.lang.foreign.MemorySegment;
@@ -8,8 +7,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.apache.lucene.util.ArrayUtil;
 
 /** Copies picked rows into a {@link Table}, one column at a time. */
 final class TableWriter {
@@ -26,7 +23,6 @@ final class TableWriter {
     private final Runnable checkpoint;
     private final int[] some;
     private final long[] gathered;
-    private byte[] utf8 = {};
 
     /**
      * @param order for each row of the table, which of all the sources' picked rows it is
@@ -44,6 +40,20 @@ final class TableWriter {
         gathered = new long[some.length];
     }
 
+    /** For all of some rows, in the order that they have. */
+    static TableWriter of(Rows source, long[] names, NativeMemory memory, Runnable checkpoint) {
+        int[] all = upTo(source.size());
+        return new TableWriter(List.of(new Picked(source, all, null, all.length)), all, names, memory, checkpoint);
+    }
+
+    static int[] upTo(int count) {
+        int[] all = new int[count];
+        for (int i = 0; i < count; i++) {
+            all[i] = i;
+        }
+        return all;
+    }
+
     Table write(List<Stored> columns) {
         BitSet present = new BitSet();
         long lowest = Long.MAX_VALUE;
@@ -55,16 +65,21 @@ final class TableWriter {
         }
         PackedColumn members = packNames(0, present.length() - 1L, true);
         PackedColumn seqNos = packNames(lowest, highest, false);
-        Map<Stored, PackedColumn> coded = new HashMap<>();
-        Map<Stored, PackedTexts> uncoded = new HashMap<>();
+        return addTo(new Table(size, present, members, seqNos, Map.of(), Map.of()), columns);
+    }
+
+    /** The same rows, with these columns too. */
+    Table addTo(Table table, List<Stored> columns) {
+        Map<Stored, PackedColumn> coded = new HashMap<>(table.coded());
+        Map<Stored, Rows.Texts> uncoded = new HashMap<>(table.uncoded());
         for (Stored column : columns) {
             if (column.isText()) {
-                uncoded.put(column, packTexts(column));
+                uncoded.put(column, new TextsWriter(column, sources, order, values, memory, checkpoint).write());
             } else {
                 coded.put(column, packCodes(column));
             }
         }
-        return new Table(size, present, members, seqNos, coded, uncoded);
+        return new Table(size, table.present(), table.members(), table.seqNos(), coded, uncoded);
     }
 
     private PackedColumn packNames(long min, long max, boolean members) {
@@ -155,66 +170,6 @@ final class TableWriter {
             writer.add(nulls.get(order[row]) ? 1 : 0);
         }
         return writer.finish().memory();
-    }
-
-    private PackedTexts packTexts(Stored column) {
-        Rows.Texts[] texts = new Rows.Texts[sources.size()];
-        for (int source = 0, at = 0; source < texts.length; source++) {
-            Picked picked = sources.get(source);
-            texts[source] = picked.source().texts(column);
-            for (int i = 0; i < picked.count(); i++) {
-                values[at++] = (long) source << Integer.SIZE | picked.rows()[i];
-            }
-        }
-        boolean[] occurs = new boolean[1 << Byte.SIZE];
-        long allBytes = 0;
-        long mostInWord = 0;
-        for (long row = 0, wordStart = 0; row < size; row++) {
-            wordStart = row % Long.SIZE == 0 ? allBytes : wordStart;
-            for (int i = readText(texts, (int) row) - 1; i >= 0; i--, allBytes++) {
-                occurs[Byte.toUnsignedInt(utf8[i])] = true;
-            }
-            mostInWord = Math.max(mostInWord, allBytes - wordStart);
-        }
-        byte[] alphabet = Bytes.toArray(IntStream.range(0, occurs.length)
-                .filter(letter -> occurs[letter])
-                .boxed()
-                .toList());
-        return packTexts(texts, alphabet, allBytes, mostInWord);
-    }
-
-    private PackedTexts packTexts(Rows.Texts[] texts, byte[] alphabet, long allBytes, long mostInWord) {
-        int[] positions = new int[1 << Byte.SIZE];
-        IntStream.range(0, alphabet.length)
-                .forEach(position -> positions[Byte.toUnsignedInt(alphabet[position])] = position);
-        var starts = new BitFields.Writer(size / Long.SIZE + 1L, Packing.bitsFor(allBytes), memory);
-        var ends = new BitFields.Writer(size, Packing.bitsFor(2 * mostInWord + 1), memory);
-        var letters = new BitFields.Writer(allBytes, Packing.bitsFor(Math.max(0, alphabet.length - 1)), memory);
-        for (long row = 0, used = 0, wordStart = 0; row < size; row++) {
-            if (row % Long.SIZE == 0) {
-                wordStart = used;
-                starts.add(used);
-            }
-            int length = readText(texts, (int) row);
-            for (int i = 0; i < length; i++, used++) {
-                letters.add(positions[Byte.toUnsignedInt(utf8[i])]);
-            }
-            ends.add(2 * (used - wordStart) + (length == Rows.Texts.NULL ? 1 : 0));
-        }
-        return new PackedTexts(starts.finish(), ends.finish(), letters.finish(), alphabet);
-    }
-
-    /** Reads a row of the table into {@link #utf8}, and gives its length. */
-    private int readText(Rows.Texts[] bySource, int row) {
-        pace(row);
-        long where = values[order[row]];
-        Rows.Texts from = bySource[(int) (where >>> Integer.SIZE)];
-        int length = from == null ? Rows.Texts.NULL : from.length((int) where);
-        if (length > 0) {
-            utf8 = ArrayUtil.growNoCopy(utf8, length);
-            from.copy((int) where, utf8, 0);
-        }
-        return length;
     }
 
     private void pace(int row) {

@@ -181,6 +181,33 @@ class JoinIndexTest {
         }
     }
 
+    /** The second column of text is too long for one field, and some rows are in tails, ended, or merged out of their shards. */
+    @Test
+    void furtherColumnsAreAddedToTheRowsWhereTheyLie() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 1 << 26)) {
+            node.put(0, 20_000, n -> "k" + n % JoinedShards.KEYS);
+            List<Column> columns = new ArrayList<>(List.of(OneShard.COLUMNS.get(1)));
+            for (Column next : List.of(Column.SEQ_NO, OneShard.COLUMNS.get(2), Column.ID, Column.SOURCE)) {
+                columns.add(next);
+                node.put(100 * columns.size(), 100 * columns.size() + 150, n -> "k" + n % 7);
+                node.pass(80);
+                node.shards.getFirst().commit();
+                long lagging = node.shards.getLast().maxSeqNo();
+                node.put(0, 400, n -> "k" + n % 11);
+                ScanSpec spec = new ScanSpec(
+                        List.copyOf(columns),
+                        Expr.TRUE,
+                        List.of(),
+                        IntStream.range(0, columns.size()).boxed().toList());
+                JoinCheck check = new JoinCheck(spec, node.origin.draw(0, 0.3, IndexJoin.Match.PAIRS));
+                node.awaitAnswer(check);
+                assertThat(node.answers(check, List.of(Scans.open(node.shards.getLast(), lagging))))
+                        .as("rows that are copied afresh serve no earlier reader")
+                        .isEqualTo(columns.size() > 2);
+            }
+        }
+    }
+
     @Test
     void aColumnThatThereIsNoRoomForLeavesTheOtherJoinsAnswered() throws IOException {
         try (JoinedShards node = new JoinedShards(root, 300_000)) {
