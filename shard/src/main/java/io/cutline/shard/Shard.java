@@ -71,6 +71,8 @@ public interface Shard extends AutoCloseable {
      */
     void lease(String holder, long seqNo, Duration duration);
 
+    ShardPins pins();
+
     /** Makes every entry applied so far durable. Slow, but holds up neither writes nor readers. Free when nothing has changed. */
     void commit() throws IOException;
 

@@ -35,6 +35,11 @@ public interface ShardStore extends AutoCloseable {
      */
     Scanner scanner(UUID index, ScanSpec spec);
 
+    /** The same for readers at a {@linkplain ShardPins pin}. It leaves alone all that the node keeps ready for other scans. */
+    default Scanner pinnedScanner(UUID index, ScanSpec spec) {
+        throw new UnsupportedOperationException("this store's shards have no pins");
+    }
+
     Numberings numberings();
 
     default JoinIndices joinIndices() {

@@ -5,8 +5,9 @@ import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
-/** One change to one document, or to how a shard numbers them. Sources are the client's JSON, unparsed. */
+/** One change to one document, or to how a shard numbers or keeps them. Sources are the client's JSON, unparsed. */
 public sealed interface Write {
     String id();
 
@@ -18,7 +19,7 @@ public sealed interface Write {
             case Update update ->
                 update.upsert().map(upsert -> List.of(update.doc(), upsert)).orElseGet(() -> List.of(update.doc()));
             case UpdateBySpelling update -> update.request().sources();
-            case Delete _, Renumber _ -> List.of();
+            case Delete _, Renumber _, Pinning _ -> List.of();
         };
     }
 
@@ -94,6 +95,39 @@ public sealed interface Write {
         @Override
         public String id() {
             return "_renumber";
+        }
+    }
+
+    /**
+     * One step in the life of one of the shard's {@link Pins}. It takes no sequence number, and may be repeated.
+     *
+     * @param seqNo empty for the newest
+     */
+    @Tag(90)
+    record Pinning(UUID pin, Step step, Optional<Long> seqNo, String label) implements Write {
+        public enum Step {
+            @Tag(0)
+            HOLD,
+            @Tag(1)
+            FIX,
+            /** Leaves a pin that has been fixed. */
+            @Tag(2)
+            END_HOLD,
+            @Tag(3)
+            RELEASE
+        }
+
+        public Pinning(UUID pin, Step step) {
+            this(pin, step, Optional.empty(), "");
+        }
+
+        public boolean letsGo() {
+            return step == Step.END_HOLD || step == Step.RELEASE;
+        }
+
+        @Override
+        public String id() {
+            return "_pin";
         }
     }
 

@@ -4,6 +4,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
+import io.cutline.shard.ShardPins;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
@@ -115,4 +116,9 @@ final class ListShard implements Shard {
 
     @Override
     public void close() {}
+
+    @Override
+    public ShardPins pins() {
+        throw new UnsupportedOperationException();
+    }
 }

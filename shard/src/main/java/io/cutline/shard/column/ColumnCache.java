@@ -68,13 +68,22 @@ public final class ColumnCache {
     private record FieldName(UUID index, Column column) {}
 
     public ColumnCache(MemoryPool pool) {
-        this.heap = pool.child(MemoryUse.COLUMNS);
-        this.offHeapCache = new OffHeapCache(pool.child(MemoryUse.OFF_HEAP_COLUMNS));
-        this.parsing = new Turns(pool);
+        this(pool.child(MemoryUse.COLUMNS), pool.child(MemoryUse.OFF_HEAP_COLUMNS), new Turns(pool));
+    }
+
+    private ColumnCache(ChildPool heap, ChildPool offHeap, Turns parsing) {
+        this.heap = heap;
+        this.offHeapCache = new OffHeapCache(offHeap);
+        this.parsing = parsing;
         this.budgetBytes = heap.limitBytes();
         this.dictionaryBudgetBytes = budgetBytes / 5 * 3;
         this.dictionaryRoomBytes = new AtomicLong(dictionaryBudgetBytes);
         heap.addRevoker(this::revoke);
+    }
+
+    /** A second cache for the same parts, with fields and dictionaries of its own, and nothing outside the heap. A node has one at most. */
+    public ColumnCache aside(ChildPool itsHeap) {
+        return new ColumnCache(itsHeap, MemoryPool.alone(MemoryUse.OFF_HEAP_COLUMNS, 0), parsing);
     }
 
     /** For reading a column from a source, on any core. Its holder waits for nothing. */
@@ -114,8 +123,8 @@ public final class ColumnCache {
         BitSet taken = new BitSet();
         askedFields(name.index()).forEach(field -> taken.set(field.slot()));
         Dictionary dictionary = name.column().type() == Type.TEXT ? new Dictionary(dictionaryRoomBytes) : null;
-        SharedField field =
-                new SharedField(name.column(), taken.nextClearBit(0), dictionary, other -> field(name.index(), other));
+        SharedField field = new SharedField(
+                this, name.column(), taken.nextClearBit(0), dictionary, other -> field(name.index(), other));
         field.askedAt(tick());
         return fields.computeIfAbsent(name, _ -> field);
     }

@@ -14,6 +14,9 @@ public final class PartColumns {
     private final List<PartColumns> adopted = new ArrayList<>();
     private boolean released;
 
+    /** Those in the {@linkplain ColumnCache#aside second cache}. Null until that is first asked. */
+    private PartColumns aside;
+
     public PartColumns(ColumnCache cache, ColumnSource source) {
         this.cache = cache;
         this.source = source;
@@ -22,7 +25,10 @@ public final class PartColumns {
     public CachedColumn get(SharedField field) {
         CachedColumn[] known = bySlot;
         CachedColumn column = field.slot() < known.length ? known[field.slot()] : null;
-        return column != null && column.field().equals(field) ? column : add(field);
+        if (column != null && column.field().equals(field)) {
+            return column;
+        }
+        return field.cache().equals(cache) ? add(field) : asideIn(field.cache()).get(field);
     }
 
     /** Builds what scans of the index have asked for, so that none of them has to. */
@@ -53,6 +59,14 @@ public final class PartColumns {
         released = true;
         adopted.forEach(PartColumns::release);
         Arrays.stream(bySlot).filter(Objects::nonNull).forEach(CachedColumn::release);
+    }
+
+    private synchronized PartColumns asideIn(ColumnCache other) {
+        if (aside == null) {
+            aside = new PartColumns(other, source);
+            adopt(aside);
+        }
+        return aside;
     }
 
     private synchronized CachedColumn add(SharedField field) {

@@ -5,6 +5,7 @@ import java.util.function.Function;
 
 /** One column of one index, across all of a node's shards. */
 public final class SharedField {
+    private final ColumnCache cache;
     private final Column column;
     private final int slot;
     private final Function<Column, SharedField> siblings;
@@ -18,11 +19,17 @@ public final class SharedField {
     private volatile long learntAtTick = -1;
     private volatile long learntKeys;
 
-    SharedField(Column column, int slot, Dictionary dictionary, Function<Column, SharedField> siblings) {
+    SharedField(
+            ColumnCache cache, Column column, int slot, Dictionary dictionary, Function<Column, SharedField> siblings) {
+        this.cache = cache;
         this.siblings = siblings;
         this.slot = slot;
         this.column = column;
         this.dictionary = dictionary;
+    }
+
+    ColumnCache cache() {
+        return cache;
     }
 
     public Column column() {

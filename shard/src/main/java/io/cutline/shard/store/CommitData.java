@@ -12,6 +12,7 @@ import java.util.Set;
  * @param sideTable as {@link SideTable} encodes it, against {@code sideTableFloor}
  * @param warmSet the columns that scans were asking for
  * @param numberings the writes since each of the epochs began, as numbers
+ * @param pins an {@link Archives.Listing}, which has those of {@code progress}
  */
 record CommitData(
         Progress progress,
@@ -20,8 +21,10 @@ record CommitData(
         String sideTable,
         String warmSet,
         MappingHistory.Encoded mappingHistory,
-        String numberings) {
-    static final CommitData EMPTY = new CommitData(Progress.START, -1, -1, "", "", MappingHistory.Encoded.EMPTY, "");
+        String numberings,
+        String pins) {
+    static final CommitData EMPTY =
+            new CommitData(Progress.START, -1, -1, "", "", MappingHistory.Encoded.EMPTY, "", "");
 
     static CommitData from(Map<String, String> data) {
         long clock = Long.parseLong(data.get("clock"));
@@ -41,7 +44,12 @@ record CommitData(
                 data.getOrDefault("wishes", ""),
                 new MappingHistory.Encoded(
                         data.getOrDefault("parsed_columns", ""), data.getOrDefault("parsed_from", "")),
-                data.getOrDefault("numberings", ""));
+                data.getOrDefault("numberings", ""),
+                pinsIn(data));
+    }
+
+    static String pinsIn(Map<String, String> data) {
+        return data.getOrDefault("pins", "");
     }
 
     /** The history as older builds wrote it, for {@link MappingHistory#decodeNamed}. Empty in any commit of this one. */
@@ -50,7 +58,7 @@ record CommitData(
     }
 
     CommitData withMappingHistory(MappingHistory.Encoded history) {
-        return new CommitData(progress, floorSeqNo, sideTableFloor, sideTable, warmSet, history, numberings);
+        return new CommitData(progress, floorSeqNo, sideTableFloor, sideTable, warmSet, history, numberings, pins);
     }
 
     Set<Map.Entry<String, String>> entries() {
@@ -63,6 +71,7 @@ record CommitData(
                 Map.entry("expired_through", Long.toString(progress.expiredThroughMillis())),
                 Map.entry("epochs", progress.epochs().encode()),
                 Map.entry("numberings", numberings),
+                Map.entry("pins", pins),
                 Map.entry("floor", Long.toString(floorSeqNo)),
                 Map.entry("side_table_floor", Long.toString(sideTableFloor)),
                 Map.entry("side_table", sideTable),

@@ -73,6 +73,7 @@ final class EntryApplier {
                 case Write.UpdateBySpelling update -> update(update.request(), Patch::bySpelling, old);
                 case Write.Delete delete -> delete(delete, old);
                 case Write.Renumber renumber -> renumber(renumber);
+                case Write.Pinning pinning -> pin(pinning);
             };
         } catch (CutlineException refused) {
             return new WriteResult.Failed(refused.code(), shortened(refused.getMessage()));
@@ -87,6 +88,11 @@ final class EntryApplier {
 
     private WriteResult renumber(Write.Renumber renumber) {
         progress = progress.with(progress.epochs().after(renumber, progress.maxSeqNo()));
+        return new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
+    }
+
+    private WriteResult pin(Write.Pinning pinning) {
+        progress = progress.with(progress.pins().after(pinning, progress.maxSeqNo()));
         return new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
     }
 

@@ -5,6 +5,7 @@ import io.cutline.core.memory.Turns;
 import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
+import io.cutline.shard.ShardPins;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
@@ -49,6 +50,7 @@ final class LuceneShard implements Shard, LiveShard {
     private final ShardState state;
     private final Retention retention;
     private final Upkeep upkeep;
+    private final StoredPins pins;
     private final EpochFiles epochFiles;
     private final ShardNumberings numberings;
     private final AtomicBoolean flushQueued = new AtomicBoolean();
@@ -86,10 +88,17 @@ final class LuceneShard implements Shard, LiveShard {
         }
         SideTable.decode(commit.sideTable(), commit.sideTableFloor(), segments);
         long now = workshop.nanoTime().getAsLong();
-        state = new ShardState(settings.shard(), workshop, writer.history(), lucene, segments, commit.progress());
+        state = new ShardState(
+                settings.shard(),
+                workshop,
+                writer.history(),
+                lucene,
+                segments,
+                commit.progress().with(writer.archives().pinsAtOpening()));
         retention = new Retention(commit.floorSeqNo(), now);
         numberings = workshop.numberings().open(this, () -> state.progress().epochs(), commit.numberings(), epochFiles);
         upkeep = new Upkeep(state, writer, retention, workshop.memtables(), numberings, segments);
+        pins = new StoredPins(this, state, writer, upkeep, workshop.pinnedReads());
         // Shards that open together should not flush together ever after, nor at all while others are still opening.
         flushDueNanos = now + staggered(workshop.limits().memtableAge());
         mergeDueNanos = now + staggered(LOOK_FOR_MERGES_EVERY);
@@ -104,7 +113,14 @@ final class LuceneShard implements Shard, LiveShard {
         List<WriteResult> results = new ArrayList<>(writes.size());
         long bytesBefore = state.held().bytes();
         try (Turns.Turn turn = workshop.rewrites().take(0)) {
-            orFail(() -> results.addAll(state.apply(stamp, mapping, writes, turn)));
+            boolean freesDisk = pins.releasesArchives(writes);
+            orFail(() -> {
+                pins.requireRowsFor(writes);
+                results.addAll(state.apply(stamp, mapping, writes, turn));
+            });
+            if (freesDisk) {
+                queueFlush();
+            }
             switch (workshop.memtables().pressureOn(chargeMemtables(), rooms.get() > 0 ? 0 : state.lastWideBytes())) {
                 case NONE -> {}
                 case FLUSH_SOON -> queueFlush();
@@ -196,7 +212,7 @@ final class LuceneShard implements Shard, LiveShard {
     }
 
     /** The last reader of an old view unmaps and deletes its files, which a query should not wait for. */
-    private void release(View view) {
+    void release(View view) {
         if (state.isCurrent(view) || closed) {
             view.release();
         } else {
@@ -207,6 +223,11 @@ final class LuceneShard implements Shard, LiveShard {
     @Override
     public void lease(String holder, long seqNo, Duration duration) {
         retention.lease(holder, seqNo, workshop.nanoTime().getAsLong() + duration.toNanos());
+    }
+
+    @Override
+    public ShardPins pins() {
+        return pins;
     }
 
     @Override
@@ -239,6 +260,7 @@ final class LuceneShard implements Shard, LiveShard {
         } catch (IOException e) {
             LOG.warn("Shard {} of index {} did not close cleanly", settings.shard(), settings.index(), e);
         }
+        pins.closeUnused();
     }
 
     @Override
@@ -287,7 +309,10 @@ final class LuceneShard implements Shard, LiveShard {
 
     /** Called about once a second. */
     void tick() {
-        writer.damage().ifPresent(damage -> workshop.background().flush(() -> stop(damage)));
+        writer.damage().ifPresent(this::stopSoon);
+        if (pins.hasUnusedArchives()) {
+            workshop.background().flush(pins::closeUnused);
+        }
         long now = workshop.nanoTime().getAsLong();
         long needed = Math.min(maxSeqNo(), numberings.neededSeqNo());
         // An epoch may begin below a number that earlier ticks have passed.
@@ -375,6 +400,10 @@ final class LuceneShard implements Shard, LiveShard {
             stop(failure);
             throw failure;
         }
+    }
+
+    void stopSoon(IOException damage) {
+        workshop.background().flush(() -> stop(damage));
     }
 
     private void stop(IOException failure) {

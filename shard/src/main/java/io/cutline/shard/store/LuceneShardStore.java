@@ -24,6 +24,7 @@ import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
 import io.cutline.shard.scan.ElementScanner;
 import io.cutline.shard.scan.IndexedJoins;
+import io.cutline.shard.scan.PinnedScanner;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.apache.lucene.store.Directory;
@@ -84,6 +86,7 @@ public final class LuceneShardStore implements ShardStore {
         this.workshop = new SharedResources(
                 limits,
                 cache,
+                new PinnedReads(cache, limits.pool()),
                 new LocalNumberings(mode, cache, background::build, this::checkTerms),
                 new MemtableMemory(limits),
                 new FieldMemory(limits.pool().child(MemoryUse.FIELDS)),
@@ -157,10 +160,20 @@ public final class LuceneShardStore implements ShardStore {
 
     @Override
     public Scanner scanner(UUID index, ScanSpec spec) {
+        return scannerOfTable(index, spec, each -> scannerOfParts(index, each));
+    }
+
+    @Override
+    public Scanner pinnedScanner(UUID index, ScanSpec spec) {
+        ColumnCache cache = workshop.pinnedReads().cache();
+        return scannerOfTable(index, spec, each -> new PinnedScanner(each, column -> cache.field(index, column)));
+    }
+
+    private Scanner scannerOfTable(UUID index, ScanSpec spec, Function<ScanSpec, Scanner> ofParts) {
         checkTerms(index, spec);
         return spec.columns().stream().anyMatch(Column::isNested)
-                ? new ElementScanner(spec, each -> scannerOfParts(index, each))
-                : scannerOfParts(index, spec);
+                ? new ElementScanner(spec, ofParts)
+                : ofParts.apply(spec);
     }
 
     private Scanner scannerOfParts(UUID index, ScanSpec spec) {
@@ -201,7 +214,12 @@ public final class LuceneShardStore implements ShardStore {
         return workshop.cache().bytes();
     }
 
-    /** The part of that which is dictionaries and their translations. */
+    /** What those of readers at pins take beside that. */
+    long pinnedCacheBytes() {
+        return workshop.pinnedReads().bytes();
+    }
+
+    /** The part of {@link #cachedBytes} which is dictionaries and their translations. */
     public long dictionaryBytes() {
         return workshop.cache().dictionaryBytes();
     }
@@ -243,6 +261,7 @@ public final class LuceneShardStore implements ShardStore {
     private void maintainCaches() {
         try {
             workshop.cache().tidy();
+            workshop.pinnedReads().maintain();
             workshop.numberings().maintain();
             projections.maintain();
             Set<UUID> speculated = workshop.cache().speculatedIndices();

@@ -9,17 +9,23 @@ import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.RateLimitedIndexOutput;
 import org.apache.lucene.store.RateLimiter;
+import org.apache.lucene.util.IORunnable;
 
 /** Makes a merge give way to queries as it writes. Lucene's own merges pause at the same places, where they hold no lock. */
 final class MergeOutputs extends FilterDirectory {
     /** Packed columns are small for the work that they take. */
     private static final long BYTES_BETWEEN_LOOKS = 1024;
 
-    private final OneMerge merge;
+    private final IORunnable giveWay;
 
     MergeOutputs(OneMerge merge, Directory files) {
+        // A shard that closes aborts its merges, and waits for them.
+        this(() -> Deferrable.giveWay(merge::isAborted), files);
+    }
+
+    MergeOutputs(IORunnable giveWay, Directory files) {
         super(files);
-        this.merge = merge;
+        this.giveWay = giveWay;
     }
 
     @Override
@@ -29,9 +35,8 @@ final class MergeOutputs extends FilterDirectory {
 
     private final class GivingWay extends RateLimiter {
         @Override
-        public long pause(long bytes) {
-            // A shard that closes aborts its merges, and waits for them.
-            Deferrable.giveWay(merge::isAborted);
+        public long pause(long bytes) throws IOException {
+            giveWay.run();
             return 0;
         }
 

@@ -27,6 +27,7 @@ import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +41,11 @@ final class Merges extends FilterMergePolicy {
     /** A conversion can wait, so it leaves this much of the disk to the logs. */
     private static final long SPARE_DISK_BYTES = 64 << 20;
 
-    /** @param needed the entries to keep */
-    record Served(FixedBitSet needed, int bufferBytes, boolean isOlder) {}
+    /**
+     * @param needed the entries to keep
+     * @param archiver saves those of the others that pins see
+     */
+    record Served(FixedBitSet needed, int bufferBytes, boolean isOlder, IOConsumer<CodecReader> archiver) {}
 
     /** By name. */
     private volatile Map<String, Served> served = Map.of();
@@ -98,10 +102,10 @@ final class Merges extends FilterMergePolicy {
     private static OneMerge mergeOf(List<SegmentCommitInfo> run, Map<String, Served> known) {
         return new OneMerge(run) {
             @Override
-            public CodecReader wrapForMerge(CodecReader reader) {
-                return new NeededEntries(
-                        reader,
-                        known.get(((SegmentReader) reader).getSegmentName()).needed());
+            public CodecReader wrapForMerge(CodecReader reader) throws IOException {
+                Served segment = known.get(((SegmentReader) reader).getSegmentName());
+                segment.archiver().accept(reader);
+                return new NeededEntries(reader, segment.needed());
             }
         };
     }

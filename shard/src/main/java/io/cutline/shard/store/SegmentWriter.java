@@ -63,6 +63,7 @@ final class SegmentWriter implements Closeable {
 
     private final CommitData openedAt;
     private final MappingHistory history;
+    private final Archives archives;
     private final IndexWriter writer;
 
     SegmentWriter(ShardFiles files, ShardStore.Settings settings, SharedResources workshop) throws IOException {
@@ -82,6 +83,7 @@ final class SegmentWriter implements Closeable {
         String named = CommitData.namedHistoryIn(data);
         history = named.isEmpty() ? MappingHistory.decode(found.mappingHistory()) : olderHistory(named);
         openedAt = found.withMappingHistory(history.encode(found.progress().maxSeqNo()));
+        archives = new Archives(files, settings.index(), found.pins(), mergeTurns);
         writer = files.openWriter(config());
         // An older history can be slow to make up for, and Lucene keeps its megabytes until the next commit.
         if (!exists || !named.isEmpty()) {
@@ -134,6 +136,10 @@ final class SegmentWriter implements Closeable {
         return history;
     }
 
+    Archives archives() {
+        return archives;
+    }
+
     String warmSet() {
         return WarmSet.of(cache, settings.index());
     }
@@ -181,34 +187,45 @@ final class SegmentWriter implements Closeable {
     private Segment segmentOf(LeafReader reader) throws IOException {
         Segment segment = segments.get(reader);
         if (segment == null) {
-            segment = new Segment(cache, settings.shard(), history, (SegmentReader) reader);
+            segment = unwarmed(reader);
             segments.put(reader, segment);
-            Runnable release = fieldMemory.charge(segment.fieldNames());
-            Runnable releaseTables = ((SegmentReader) reader).getDocValuesReader() instanceof ColumnsReader columns
-                    ? columns.chargeTo(codeTables)
-                    : () -> {};
-            reader.getCoreCacheHelper().addClosedListener(_ -> {
-                release.run();
-                releaseTables.run();
-                segments.remove(reader).columns().release();
-            });
+            reader.getCoreCacheHelper().addClosedListener(_ -> segments.remove(reader));
             segment.columns().warm(settings.index());
         }
         return segment;
     }
 
+    /** It is charged for until the reader closes. */
+    Segment unwarmed(LeafReader reader) throws IOException {
+        Segment segment = new Segment(cache, settings.shard(), history, (SegmentReader) reader);
+        Runnable release = fieldMemory.charge(segment.fieldNames());
+        Runnable releaseTables = ((SegmentReader) reader).getDocValuesReader() instanceof ColumnsReader columns
+                ? columns.chargeTo(codeTables)
+                : () -> {};
+        reader.getCoreCacheHelper().addClosedListener(_ -> {
+            release.run();
+            releaseTables.run();
+            segment.columns().release();
+        });
+        return segment;
+    }
+
     /** Runs one merge among these segments if one is due, and says whether one has finished. See {@link Segment#needed}. */
-    boolean merge(List<Segment> served, long floorSeqNo, long expiredThroughMillis) throws IOException {
+    boolean merge(List<Segment> served, long floorSeqNo, long expiredThroughMillis, PinnedNumbers pinned)
+            throws IOException {
         Map<String, Merges.Served> known = new HashMap<>();
         long readBytes = 0;
         long entries = 0;
         for (Segment segment : served) {
+            // A conversion archives nothing. A later merge of its copy does.
+            long floor = segment.isOlder() ? pinned.floorFor(segment, floorSeqNo) : floorSeqNo;
             known.put(
                     segment.name(),
                     new Merges.Served(
-                            segment.needed(floorSeqNo, expiredThroughMillis),
+                            segment.needed(floor, expiredThroughMillis),
                             segment.readBufferBytes(),
-                            segment.isOlder()));
+                            segment.isOlder(),
+                            reader -> archives.keep(segment, reader, floor, pinned)));
             // A conversion also holds a source's values, its shape, and what that spells.
             readBytes += segment.readBufferBytes() * (segment.isOlder() ? 4L : 1L);
             entries += segment.entries();
@@ -228,7 +245,16 @@ final class SegmentWriter implements Closeable {
     }
 
     boolean hasUncommittedChanges() {
-        return writer.hasUncommittedChanges();
+        return writer.hasUncommittedChanges() || archives.hasUnlistedChanges();
+    }
+
+    /** As {@link Archives#sweep}. */
+    void sweepArchives() throws IOException {
+        List<String> listings = new ArrayList<>();
+        for (IndexCommit commit : pins.getSnapshots()) {
+            listings.add(CommitData.pinsIn(commit.getUserData()));
+        }
+        archives.sweep(listings);
     }
 
     /** Lucene calls {@code data} at the moment that it fixes which segments the commit holds. */
@@ -239,7 +265,8 @@ final class SegmentWriter implements Closeable {
 
     Shard.CommitFiles pin() throws IOException {
         IndexCommit commit = pins.snapshot();
-        List<String> names = List.copyOf(commit.getFileNames());
+        List<String> names = new ArrayList<>(commit.getFileNames());
+        names.addAll(archives.filesIn(CommitData.pinsIn(commit.getUserData())));
         return Shard.CommitFiles.of(names, () -> unpin(commit));
     }
 
@@ -264,6 +291,6 @@ final class SegmentWriter implements Closeable {
 
     @Override
     public void close() throws IOException {
-        IOUtils.close(writer, files);
+        IOUtils.close(archives, writer, files);
     }
 }

@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 record SharedResources(
         Limits limits,
         ColumnCache cache,
+        PinnedReads pinnedReads,
         LocalNumberings numberings,
         MemtableMemory memtables,
         FieldMemory fields,

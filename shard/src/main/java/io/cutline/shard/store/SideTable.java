@@ -27,14 +27,15 @@ final class SideTable {
         }
     }
 
-    /** The end versions up to {@code maxSeqNo}. Those at or below the floor all read alike, so they take a byte or two. */
-    static String encode(List<Segment> segments, long floorSeqNo, long maxSeqNo) {
+    /** The end versions up to {@code maxSeqNo}. Those at or below the floor all read alike, so they take a byte or two, unless a pin sees the row. */
+    static String encode(List<Segment> segments, long floorSeqNo, long maxSeqNo, PinnedNumbers pins) {
         ByteBuffersDataOutput out = new ByteBuffersDataOutput();
         long[] previous = {0};
         for (Segment segment : segments) {
             segment.endVersions().forEachThrough(maxSeqNo, (row, at) -> {
-                write(out, segment.seqNo(row) - previous[0], at - floorSeqNo);
-                previous[0] = segment.seqNo(row);
+                long seqNo = segment.seqNo(row);
+                write(out, seqNo - previous[0], at - floorSeqNo, at > floorSeqNo || pins.see(seqNo, at));
+                previous[0] = seqNo;
             });
         }
         return Base64.getEncoder().encodeToString(out.toArrayCopy());
@@ -47,15 +48,25 @@ final class SideTable {
         while (!in.eof()) {
             long head = in.readVLong();
             seqNo += head >>> 1;
-            table.mark(seqNo, floorSeqNo + ((head & 1) == 0 ? 0 : in.readVLong()));
+            // No reader sees such a row, so it may as well have been superseded at once.
+            table.mark(seqNo, (head & 1) == 0 ? seqNo + 1 : floorSeqNo + readDistance(in));
         }
     }
 
-    private static void write(ByteBuffersDataOutput out, long gap, long aboveFloor) {
+    /** One that is not above the floor comes after a 0. */
+    private static long readDistance(ByteArrayDataInput in) {
+        long above = in.readVLong();
+        return above > 0 ? above : -in.readVLong();
+    }
+
+    private static void write(ByteBuffersDataOutput out, long gap, long aboveFloor, boolean exact) {
         try {
-            out.writeVLong(gap << 1 | (aboveFloor > 0 ? 1 : 0));
-            if (aboveFloor > 0) {
-                out.writeVLong(aboveFloor);
+            out.writeVLong(gap << 1 | (exact ? 1 : 0));
+            if (exact && aboveFloor <= 0) {
+                out.writeVLong(0);
+            }
+            if (exact) {
+                out.writeVLong(Math.abs(aboveFloor));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.cpu.Deferrable;
+import io.cutline.shard.Pins;
 import io.cutline.shard.numbering.ShardNumberings;
 import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.Memtable;
@@ -26,6 +27,9 @@ final class Upkeep {
     private Progress committed;
     private List<Segment> served;
 
+    /** The highest floor that any flush, merge or commit has gone by. Under the monitor. */
+    private long droppedThrough;
+
     Upkeep(
             ShardState state,
             SegmentWriter writer,
@@ -41,13 +45,15 @@ final class Upkeep {
         this.served = served;
         this.flushed = state.progress();
         this.committed = flushed;
+        this.droppedThrough = retention.floor();
     }
 
     void flush() throws IOException {
         try (Deferrable.Hold _ = Deferrable.lock(lock)) {
             ShardState.Frozen frozen = state.freeze();
+            PinnedNumbers pinned = new PinnedNumbers(frozen.progress().pins());
             for (Memtable memtable : frozen.memtables()) {
-                writer.add(memtable, floorOf(frozen.progress()));
+                writer.add(memtable, pinned.floorFor(memtable, floorOf(frozen.progress())));
             }
             if (!frozen.memtables().isEmpty()) {
                 publish();
@@ -58,6 +64,7 @@ final class Upkeep {
 
     /** Runs one merge if one is due, and says whether it did. */
     boolean merge() throws IOException {
+        List<Archive> archives = writer.archives().all();
         // It may give way to queries for long, and a memtable that is flushed meanwhile is charged no more.
         Optional<View> acquired = state.acquire().map(View::withoutMemtables);
         if (acquired.isEmpty()) {
@@ -65,7 +72,14 @@ final class Upkeep {
         }
         try {
             Progress durable = flushed;
-            boolean merged = writer.merge(acquired.get().segments(), floorOf(durable), durable.expiredThroughMillis());
+            PinnedNumbers pinned = new PinnedNumbers(durable.pins());
+            if (!archives.isEmpty()
+                    && writer.archives().tidy(archives, pinned, acquired.get().segmentNames())) {
+                commit();
+                return true;
+            }
+            boolean merged =
+                    writer.merge(acquired.get().segments(), floorOf(durable), durable.expiredThroughMillis(), pinned);
             if (merged) {
                 try (Deferrable.Hold _ = Deferrable.lock(lock)) {
                     publish();
@@ -100,16 +114,25 @@ final class Upkeep {
     private void commitFlushed() throws IOException {
         Progress progress = flushed;
         if (progress.equals(committed) && !writer.hasUncommittedChanges()) {
+            writer.sweepArchives();
             return;
         }
         // A merge may yet slip into this commit. It only removes rows, so the table covers it, but it may have used a
         // higher floor.
         long tableFloor = floorOf(progress);
-        String table = SideTable.encode(served, tableFloor, progress.maxSeqNo());
+        String table = SideTable.encode(served, tableFloor, progress.maxSeqNo(), new PinnedNumbers(progress.pins()));
         MappingHistory.Encoded history = writer.history().encode(progress.maxSeqNo());
         String tails = numberings.save(progress.epochs(), progress.maxSeqNo());
-        writer.commit(
-                () -> new CommitData(progress, floorOf(progress), tableFloor, table, writer.warmSet(), history, tails));
+        writer.commit(() -> new CommitData(
+                progress,
+                droppedThrough(),
+                tableFloor,
+                table,
+                writer.warmSet(),
+                history,
+                tails,
+                writer.archives().listWith(progress.pins())));
+        writer.sweepArchives();
         numberings.committed();
         committed = progress;
     }
@@ -120,8 +143,23 @@ final class Upkeep {
         }
     }
 
-    private long floorOf(Progress progress) {
-        return Math.min(retention.floor(), progress.maxSeqNo());
+    /** For work that goes by this progress, and so looks after the pins that were fixed by then. Any other holds the floor down. */
+    private synchronized long floorOf(Progress progress) {
+        Pins then = progress.pins();
+        long held =
+                Math.min(then.lowestNotFixedIn(then), state.progress().pins().lowestNotFixedIn(then));
+        long floor = Math.min(Math.min(retention.floor(), progress.maxSeqNo()), held);
+        droppedThrough = Math.max(droppedThrough, floor);
+        return floor;
+    }
+
+    private synchronized long droppedThrough() {
+        return droppedThrough;
+    }
+
+    /** It stays so for as long as the number is held. */
+    boolean hasAllRowsAt(long seqNo) {
+        return droppedThrough() <= seqNo;
     }
 
     private void publish() throws IOException {

@@ -7,6 +7,8 @@ import io.cutline.shard.part.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.util.BytesRef;
@@ -38,6 +40,10 @@ record View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memta
     /** It shares the reference. */
     View withoutMemtables() {
         return new View(lucene, segments, List.of(), List.copyOf(segments));
+    }
+
+    Set<String> segmentNames() {
+        return segments.stream().map(Segment::name).collect(Collectors.toSet());
     }
 
     List<Memtable> frozenMemtables() {

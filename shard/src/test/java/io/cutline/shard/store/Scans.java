@@ -42,6 +42,21 @@ final class Scans {
         return rows;
     }
 
+    /** Stops as early as it can, over and over. */
+    static List<List<Object>> pageByPage(Scanner scanner, ShardReader reader) {
+        List<List<Object>> rows = new ArrayList<>();
+        long[] cursor = {-1};
+        for (int size = -1; size < rows.size(); ) {
+            size = rows.size();
+            scanner.scan(reader, cursor[0], (page, through) -> {
+                rows.addAll(boxed(page));
+                cursor[0] = through;
+                return false;
+            });
+        }
+        return rows;
+    }
+
     /** The whole filter goes through the evaluator, and term lists are searched one value at a time. */
     static List<List<Object>> expected(Model model, long seqNo, ScanSpec spec) {
         List<List<Object>> all = model.rowsAt(seqNo, spec.columns());

@@ -1,0 +1,56 @@
+package io.cutline.shard.store;
+
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.shard.column.ColumnCache;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * What a node's readers at pins share: a small cache of their own, which is emptied soon after the last has ended. So nothing that they ask
+ * for enters the dictionaries of other scans, is built for new segments, or outlasts them.
+ */
+final class PinnedReads {
+    static final int TICKS_UNTIL_IDLE = 60;
+
+    /** It has one part in this many of what the node's own columns may have. */
+    private static final int SHARE = 6;
+
+    private final ColumnCache cache;
+    private final AtomicInteger readers = new AtomicInteger();
+    private volatile long usedAtTick;
+
+    PinnedReads(ColumnCache others, MemoryPool pool) {
+        cache = others.aside(pool.child(MemoryUse.SEGMENTS).part(others.budgetBytes() / SHARE));
+    }
+
+    ColumnCache cache() {
+        usedAtTick = cache.tick();
+        return cache;
+    }
+
+    long bytes() {
+        return cache.bytes();
+    }
+
+    void begin() {
+        readers.incrementAndGet();
+    }
+
+    void end() {
+        usedAtTick = cache.tick();
+        readers.decrementAndGet();
+    }
+
+    boolean areIdle() {
+        return readers.get() == 0 && cache.tick() - usedAtTick >= TICKS_UNTIL_IDLE;
+    }
+
+    /** About once a second, on one thread at a time. */
+    void maintain() {
+        cache.advance();
+        if (areIdle()) {
+            cache.dropUnusedSince(cache.tick());
+        }
+        cache.tidy();
+    }
+}
