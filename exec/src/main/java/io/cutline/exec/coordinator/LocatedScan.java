@@ -3,7 +3,6 @@ package io.cutline.exec.coordinator;
 import io.cutline.core.data.Vector;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.Sink;
-import io.cutline.exec.task.ByNumbers;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeyFilter;
@@ -54,7 +53,6 @@ record LocatedScan(
         var scan = (Pipeline.Scan) pipeline.source();
         Origin origin = scans.originOf(scan, scan.spec().columns().get(key.column()));
         return control.await(locator.locate(new Locator.Question(origin, values), joined))
-                .filter(located -> !located.reply().sets().isEmpty())
                 .flatMap(located -> {
                     NumberedScans numbered = new NumberedScans(scans);
                     return numbered.attempt(outer, context -> {
@@ -73,11 +71,12 @@ record LocatedScan(
     private Members fetch(NumberedScans numbered, Origin origin, List<NumberSet> sets, Context context) {
         var scan = (Pipeline.Scan) pipeline.source();
         long bytes = sets.stream().mapToLong(NumberSet::sizeInBytes).sum();
-        return numbered.select(
+        return numbered.fetch(
                 scan.withKeys(Lists.filter(scan.keys(), other -> !other.equals(key))),
-                new ByNumbers.Fetch(origin.key(), sets, true),
+                origin.key(),
+                sets,
+                Optional.of(new KeySet.Located(key.table(), values.size(), bytes)),
                 pipeline,
-                List.of(new KeySet.Located(key.table(), values.size(), bytes)),
                 context);
     }
 }

@@ -1,5 +1,7 @@
 package io.cutline.exec.coordinator;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.cutline.core.data.Vector;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
@@ -7,10 +9,12 @@ import io.cutline.core.wire.Codec;
 import io.cutline.exec.exchange.RemoteWork;
 import io.cutline.exec.task.Packed;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.Origin;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberSet;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +42,10 @@ final class Locator {
     private final JoinIndices indices;
     private final Questions questions;
 
+    /** The origins for which no node that was asked had a join index, a moment ago. */
+    private final Cache<Origin, Boolean> unknown =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
+
     Locator(Transport transport, JoinIndices indices, Questions questions) {
         this.transport = transport;
         this.indices = indices;
@@ -59,15 +67,43 @@ final class Locator {
         return new Answer(indices.locate(question.origin, question.keys).orElse(List.of()));
     }
 
-    /** @param joined an index whose nodes are likely to have a join index for the origin */
+    /**
+     * Empty if no join index that knows them is found.
+     *
+     * @param joined an index whose nodes are likely to have one
+     */
     CompletableFuture<Optional<RemoteWork.Answer<Answer>>> locate(Question question, IndexInfo joined) {
-        String self = transport.self();
-        if (joined.groups().stream().anyMatch(group -> group.readers().contains(self))) {
-            return CompletableFuture.completedFuture(Optional.of(new RemoteWork.Answer<>(self, answer(question))));
+        Answer own = answer(question);
+        if (!own.sets.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.of(new RemoteWork.Answer<>(transport.self(), own)));
         }
-        Packed packed = Packed.encoded(Codec.of(Question.class), question);
-        return questions.ask(
-                joined.groupOf(joined.shardOf(self)).readers(), packed.isLarge() ? BULK_LOCATE : LOCATE, packed);
+        if (unknown.getIfPresent(question.origin) != null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        List<String> nodes = joined.groupOf(joined.shardOf(transport.self())).readers();
+        return ask(without(transport.self(), nodes), Packed.encoded(Codec.of(Question.class), question))
+                .thenApply(answer -> {
+                    if (answer.isEmpty()) {
+                        unknown.put(question.origin, true);
+                    }
+                    return answer;
+                });
+    }
+
+    /** One node after another, since one that has just started has no join index where its twins do. */
+    private CompletableFuture<Optional<RemoteWork.Answer<Answer>>> ask(List<String> nodes, Packed question) {
+        if (nodes.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return questions
+                .ask(nodes, question.isLarge() ? BULK_LOCATE : LOCATE, question)
+                .thenCompose(answer -> answer.filter(given -> given.reply().sets.isEmpty())
+                        .map(none -> ask(without(none.node(), nodes), question))
+                        .orElseGet(() -> CompletableFuture.completedFuture(answer)));
+    }
+
+    private static List<String> without(String node, List<String> nodes) {
+        return Lists.filter(nodes, other -> !other.equals(node));
     }
 
     /** Tells the node that located some numbers what their origins have since given, if that is much. */

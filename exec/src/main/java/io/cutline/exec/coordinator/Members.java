@@ -1,8 +1,10 @@
 package io.cutline.exec.coordinator;
 
+import com.google.common.primitives.Ints;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.Sink;
 import io.cutline.plan.algebra.Lists;
@@ -12,7 +14,11 @@ import io.cutline.shard.numbering.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -41,6 +47,36 @@ record Members(Batch values, List<NumberSet> sets, int[] codeBases) {
                         types, Lists.filter(Lists.map(selections, Selection::values), values -> values.rows() > 0)),
                 Lists.map(all, Based::set),
                 all.stream().mapToInt(Based::base).toArray());
+    }
+
+    /**
+     * The same members, of which those with equal values have one code, whichever origins they came from. Otherwise what is done
+     * for each tag would grow by the workers times the origins.
+     */
+    Members sharingCodes() {
+        if (!values.columns().stream()
+                .map(Vector::type)
+                .allMatch(type -> type == Type.TEXT || type.storage() != Type.Storage.OBJECT)) {
+            return this;
+        }
+        // As boxed values, of which the two zeros differ.
+        Map<List<Object>, Integer> known = new HashMap<>();
+        int[] shared = new int[values.rows()];
+        int[] rows = new int[values.rows()];
+        for (int row = 0; row < shared.length; row++) {
+            shared[row] = known.computeIfAbsent(values.row(row), _ -> known.size());
+            rows[shared[row]] = row;
+        }
+        if (known.size() == values.rows()) {
+            return this;
+        }
+        TreeSet<Integer> bases = new TreeSet<>(Ints.asList(codeBases));
+        List<NumberSet> recoded = new ArrayList<>();
+        for (int set = 0; set < sets.size(); set++) {
+            int end = Objects.requireNonNullElse(bases.higher(codeBases[set]), shared.length);
+            recoded.add(sets.get(set).withCodes(Arrays.copyOfRange(shared, codeBases[set], end)));
+        }
+        return new Members(values.gather(rows, known.size()), recoded, new int[sets.size()]);
     }
 
     int size() {

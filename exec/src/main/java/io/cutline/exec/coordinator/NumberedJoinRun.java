@@ -36,6 +36,11 @@ final class NumberedJoinRun {
 
     private static final int MEMBERS_PER_TAG = 2;
 
+    /** Origins' tags are compared, so that equal ones become one, if they are few and each stands for many members. */
+    private static final int MOST_COMPARED_TAGS = 1 << 14;
+
+    private static final int MEMBERS_PER_COMPARED_TAG = 8;
+
     private final NumberedJoin join;
     private final Pipeline pipeline;
     private final PhysicalPlan plan;
@@ -100,13 +105,16 @@ final class NumberedJoinRun {
         var whole =
                 new Pipeline.Scan(origin.index(), origin.spec(), origin.keys(), origin.estimate(), Optional.empty());
         var asked = new ByNumbers.Select(side.key(), origin.extent().map(Pipeline.Shards.class::cast));
-        return numbered.select(whole, asked, tableOf(side), List.of(), context);
+        Members members = numbered.select(whole, asked, tableOf(side), context);
+        int tags = members.values().rows();
+        boolean pays =
+                tags <= MOST_COMPARED_TAGS && (scans.isForced() || tags <= members.size() / MEMBERS_PER_COMPARED_TAG);
+        return pays && !side.spelled() && !side.byPlace() ? members.sharingCodes() : members;
     }
 
     /** The values of some of the driving side's members. */
     Members fetch(List<NumberSet> numbers, Context context) {
-        var asked = new ByNumbers.Fetch(driver().key(), numbers, false);
-        return numbered.select(driver().origin(), asked, tableOf(driver()), List.of(), context);
+        return numbered.fetch(driver().origin(), driver().key(), numbers, Optional.empty(), tableOf(driver()), context);
     }
 
     /** Joins these members, one lot for each side, and finishes the sink. */

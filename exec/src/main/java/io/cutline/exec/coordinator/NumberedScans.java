@@ -1,5 +1,6 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.data.Column;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.task.ByNumbers;
@@ -8,6 +9,7 @@ import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.StageSplit;
+import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Selection;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,13 +60,41 @@ final class NumberedScans {
      *
      * @param shown the pipeline of the plan that the scan stands for
      */
-    Members select(Pipeline.Scan origin, ByNumbers asked, Pipeline shown, List<KeySet> sent, Context context) {
+    Members select(Pipeline.Scan origin, ByNumbers.Select asked, Pipeline shown, Context context) {
+        return ask(origin, asked, List.of(), shown, List.of(), context);
+    }
+
+    /** The same among some numbers, as {@link ByNumbers.Fetch} describes. */
+    Members fetch(
+            Pipeline.Scan origin,
+            Column key,
+            List<NumberSet> sets,
+            Optional<KeySet.Located> located,
+            Pipeline shown,
+            Context context) {
+        var asked = new ByNumbers.Fetch(
+                key, sets.stream().mapToLong(NumberSet::size).sum(), located.isPresent());
+        return ask(origin, asked, sets, shown, List.copyOf(located.stream().toList()), context);
+    }
+
+    private Members ask(
+            Pipeline.Scan origin,
+            ByNumbers asked,
+            List<NumberSet> fetched,
+            Pipeline shown,
+            List<KeySet> sent,
+            Context context) {
         List<Selection> selections = new ArrayList<>();
         Memory held = context.memory().part();
         NumberedScan reader = new NumberedScan() {
             @Override
             public ByNumbers asked() {
                 return asked;
+            }
+
+            @Override
+            public List<NumberSet> fetched() {
+                return fetched;
             }
 
             @Override

@@ -94,7 +94,8 @@ final class ScanRun {
                     .map(numbered -> numbered.report(split, keys.sets()))
                     .orElseGet(() -> new ScanReport(scan, split, keys.sets()));
             scans.reports().add(report);
-            read(scans.jobs(index, fragment, ordered, held), report, held, taken);
+            var fetched = reader.numbered().map(NumberedScan::fetched).orElse(List.of());
+            read(scans.jobs(index, fragment, ordered, fetched, held), report, held, taken);
             report.ended();
         }
         reader.numbered().ifPresent(numbered -> numbered.readDeclined(running.onWorkers(), taken));

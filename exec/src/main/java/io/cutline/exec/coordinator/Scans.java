@@ -35,6 +35,7 @@ import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.join.Origin;
+import io.cutline.shard.numbering.NumberSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -268,7 +269,7 @@ final class Scans implements PhysicalPlanner.Counts {
 
     /** Encodes the fragment once, for any number of jobs. */
     Function<List<ShardCursor>, ExchangeManager.Job> jobs(
-            IndexInfo index, Fragment fragment, boolean ordered, Memory held) {
+            IndexInfo index, Fragment fragment, boolean ordered, List<NumberSet> fetched, Memory held) {
         Packed packed = Packed.of(Codec.of(Fragment.class), fragment, held);
         held.add(packed.size());
         return cursors -> new ExchangeManager.Job(
@@ -279,7 +280,10 @@ final class Scans implements PhysicalPlanner.Counts {
                 ordered,
                 fragment.shape(),
                 fragment.merge(),
-                query.memoryLimit());
+                query.memoryLimit(),
+                fragment.readsJoinIndex(),
+                fragment.replyBytes(),
+                fetched);
     }
 
     Pages pages(ExchangeManager.Job job, Memory held) {
@@ -339,7 +343,8 @@ final class Scans implements PhysicalPlanner.Counts {
         private void run(Fragment.Goal goal, ScanSpec spec, List<Step> steps, List<ShardCursor> cursors, Sink rows) {
             var fragment = new Fragment(goal, new Fragment.Target(index), spec, steps);
             try (Memory held = memory.part()) {
-                pages(jobs(index, fragment, false, held).apply(cursors), held).feedAll(() -> false, _ -> {}, rows);
+                pages(jobs(index, fragment, false, List.of(), held).apply(cursors), held)
+                        .feedAll(() -> false, _ -> {}, rows);
             }
         }
     }

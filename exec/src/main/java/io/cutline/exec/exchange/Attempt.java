@@ -15,6 +15,9 @@ final class Attempt {
     /** Whether it is the only attempt at its splits so far. */
     final boolean first;
 
+    /** Whether it is among its exchange's {@link Siblings}. */
+    boolean isSibling;
+
     private final List<ShardCursor> cursors;
     private final long workNanos;
     private Scheduler.Timer timer = () -> {};

@@ -85,6 +85,7 @@ public final class Exchange<P> implements AutoCloseable {
     private final SerialExecutor serialExecutor = new SerialExecutor(this::fail);
     private final List<Split> unfinished;
     private final int splitsAtStart;
+    private final Siblings siblings = new Siblings();
     private final Deque<Stage.Page<P>> pages = new ArrayDeque<>();
     /** For each of those pages, the cursors at which it begins. */
     private final Deque<List<ShardCursor>> pageStarts = new ArrayDeque<>();
@@ -278,6 +279,7 @@ public final class Exchange<P> implements AutoCloseable {
         long sentNanos = now();
         Stage.Task<P> task = stage.send(node, splits, cursors, unfinished.size());
         Attempt attempt = new Attempt(node, exchanges.health.peer(node), splits, cursors, task, sentNanos);
+        attempt.isSibling = attempt.first && !exchanges.health.timings().areSparing() && siblings.add();
         traffic = traffic.sent(task.bytesSent());
         watchAfter(Math.min(task.patienceNanos().orElse(Long.MAX_VALUE), doubtAfterNanos()), attempt);
         task.reply().whenCompleteAsync((_, error) -> settle(attempt, task, error), serialExecutor);
@@ -319,6 +321,9 @@ public final class Exchange<P> implements AutoCloseable {
             traffic = traffic.retried();
         } else if (attempt.first) {
             exchanges.budget.earn(attempt.splits.getFirst().nodes());
+            if (attempt.isSibling) {
+                siblings.answeredAfter(age(attempt));
+            }
         }
         for (Split split : attempt.splits) {
             if (split.moveTo(page.remaining())) {
@@ -430,7 +435,9 @@ public final class Exchange<P> implements AutoCloseable {
             return;
         }
         OptionalLong patience = attempt.task.patienceNanos();
-        boolean overdue = patience.isPresent() && age(attempt) >= patience.getAsLong();
+        boolean overdue = patience.isPresent()
+                && age(attempt)
+                        >= (attempt.isSibling ? siblings.patienceNanos(patience.getAsLong()) : patience.getAsLong());
         boolean mayProbe = attempt.peer.isWorthProbingAfter(age(attempt));
         if (mayProbe && overdue) {
             attempt.peer.probe();

@@ -14,8 +14,11 @@ import io.cutline.exec.task.ScanRequest;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.Step;
+import io.cutline.shard.numbering.NumberSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -67,6 +70,10 @@ public final class ExchangeManager {
      * @param ordered whether the rows are known to fill many pages, so that reading out of order would be wasted
      * @param shape as {@code Fragment.shape} gives it
      * @param merge as {@code Fragment.merge} gives it
+     * @param byJoinIndex whether it reads a join index. That does the same walk for some of a node's shards as for all of them,
+     *     and a node without one is far worse than any that has one
+     * @param replyBytes about how large each node's page is, if that is known to be much
+     * @param fetched as in a {@link ScanRequest}, for all its shards
      */
     public record Job(
             UUID id,
@@ -77,7 +84,19 @@ public final class ExchangeManager {
             boolean ordered,
             int shape,
             List<Step> merge,
-            Optional<Limit> memoryLimit) {
+            Optional<Limit> memoryLimit,
+            boolean byJoinIndex,
+            long replyBytes,
+            List<NumberSet> fetched) {
+        List<NumberSet> fetchedAt(List<ShardCursor> some) {
+            if (fetched.isEmpty()) {
+                return fetched;
+            }
+            BitSet shards = new BitSet();
+            some.forEach(cursor -> shards.set(cursor.shard()));
+            return Lists.filter(fetched, set -> shards.get(set.extent().name().shard()));
+        }
+
         boolean isLarge() {
             return fragment.isLarge();
         }

@@ -5,6 +5,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
 import io.cutline.exec.task.FragmentCache;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
@@ -28,7 +29,13 @@ public final class Relay {
      * @param shape as in {@link ExchangeManager.Job}
      * @param merge likewise. It comes apart from the fragment, which a relay need not decode
      */
-    public record Request(ScanRequest scan, String index, UUID uuid, int shape, List<Step> merge) {}
+    public record Request(
+            ScanRequest scan,
+            String index,
+            UUID uuid,
+            int shape,
+            List<Step> merge,
+            @Added(tag = 0, skippable = true) boolean byJoinIndex) {}
 
     static final Rpc<Request, ScanReply> SCAN = Rpc.of("join.relay", Rpc.Lane.QUERY, Request.class, ScanReply.class);
     static final Rpc<Request, ScanReply> BULK_SCAN =
@@ -114,7 +121,10 @@ public final class Relay {
                 scan.ordered(),
                 request.shape,
                 request.merge,
-                scan.memoryLimit());
+                scan.memoryLimit(),
+                request.byJoinIndex,
+                0,
+                scan.fetched());
         Memory memory = held.memory.part();
         var stage = new ScanStage(exchanges, job, local, held.fragmentHolders, Optional.of(scan));
         Exchange<Packed> exchange = new Exchange<>(exchanges, stage, memory);

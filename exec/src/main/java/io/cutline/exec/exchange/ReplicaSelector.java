@@ -57,12 +57,13 @@ final class ReplicaSelector {
     private final List<Candidate> chosen = new ArrayList<>();
     private final List<String> onTrial = new ArrayList<>();
 
-    ReplicaSelector(ExchangeManager exchanges, LatencyTracker latency) {
+    /** @param nanosPerShard how much longer a node takes for each shard that it is given */
+    ReplicaSelector(ExchangeManager exchanges, double nanosPerShard) {
         this.exchanges = exchanges;
         sparing = exchanges.health.timings().areSparing();
         newNodeNanos = Math.max(
                 sparing ? NEW_SMALL_NODE_NANOS : NEW_NODE_NANOS, NEW_NODE_WAITS * (double) exchanges.usualWait.nanos());
-        nanosPerShard = latency.nanosPerShard();
+        this.nanosPerShard = nanosPerShard;
         nowNanos = exchanges.scheduler.nanoTime();
     }
 

@@ -144,7 +144,7 @@ final class ScanStage implements Stage<Packed> {
 
     @Override
     public boolean assign(List<Split> splits, BiConsumer<String, List<Split>> send) {
-        ReplicaSelector selector = new ReplicaSelector(exchanges, latency);
+        ReplicaSelector selector = new ReplicaSelector(exchanges, job.byJoinIndex() ? 0 : latency.nanosPerShard());
         boolean all = selector.addAll(splits);
         selector.forEachRequest(send);
         if (!shadowed) {
@@ -158,7 +158,7 @@ final class ScanStage implements Stage<Packed> {
     public Task<Packed> send(String node, List<Split> splits, List<ShardCursor> cursors, int splitsLeft) {
         var holder = new FragmentHolders.Holder(node, splits.getFirst().isRange());
         Optional<Packed> fragment = fragmentHolders.has(holder) ? Optional.empty() : Optional.of(job.fragment());
-        boolean mayDecline = splits.stream().allMatch(split -> split.hasAlternativeTo(node, exchanges.health));
+        boolean mayDecline = splits.stream().allMatch(split -> split.hasAlternativeTo(node, this::isWorthTrying));
         var request = new ScanRequest(
                 job.id(),
                 fragment,
@@ -168,12 +168,22 @@ final class ScanStage implements Stage<Packed> {
                 pageShare(splitsLeft),
                 priority(),
                 mayDecline,
-                job.memoryLimit());
+                job.memoryLimit(),
+                job.fetchedAt(cursors));
         // A worker keeps a large fragment to the end, so that more splits can follow it there without a second copy.
         if (job.isLarge()) {
             fragmentHolders.add(holder);
         }
         return new Scan(holder, splits.getFirst().nodes(), request);
+    }
+
+    /** Before a node that is cold. */
+    private boolean isWorthTrying(String node) {
+        Peer peer = exchanges.health.peer(node);
+        return !peer.isSuspect()
+                || (job.byJoinIndex()
+                        && !peer.isDead()
+                        && peer.unansweredNanos() < limits().hedgeAfter().toNanos());
     }
 
     /** Rows that a relay cannot merge must fit its own page together. Others are tried whole, as an overflow is dear. */
@@ -193,7 +203,8 @@ final class ScanStage implements Stage<Packed> {
 
     private CompletableFuture<ScanReply> call(FragmentHolders.Holder to, ScanRequest request) {
         if (to.relay()) {
-            var relayed = new Relay.Request(request, index.name(), index.uuid(), job.shape(), job.merge());
+            var relayed =
+                    new Relay.Request(request, index.name(), index.uuid(), job.shape(), job.merge(), job.byJoinIndex());
             return exchanges.transport.call(to.node(), isBulk() ? Relay.BULK_SCAN : Relay.SCAN, relayed, timeout);
         }
         return to.node().equals(exchanges.transport.self())
@@ -273,6 +284,9 @@ final class ScanStage implements Stage<Packed> {
             if (!page.refusals().isEmpty()) {
                 peer.delayed(tookNanos + REFUSAL_NANOS);
                 exchanges.shadowTraffic.missed(to.node());
+                if (job.byJoinIndex() && page.refusals().getLast().reason() == ScanReply.Reason.COLD) {
+                    exchanges.shadowTraffic.passOver(to.node());
+                }
             } else if (!background) {
                 delay = noteWait(peer, work, tookNanos);
                 tracker().record(work, asked.size(), tookNanos);

@@ -42,8 +42,13 @@ final class ShadowTraffic {
     /** Notes that a node has refused a request, or held one up in vain. Sound nodes do so too, so it counts only on probation. */
     void missed(String node) {
         if (!exchanges.health.peer(node).hasBeenWellFor(Peer.PROBATION)) {
-            missedNanos.put(node, now());
+            passOver(node);
         }
+    }
+
+    /** Keeps scans away from a node for some seconds, where another can do them. */
+    void passOver(String node) {
+        missedNanos.put(node, now());
     }
 
     boolean hasJustMissed(String node, long nowNanos) {
@@ -98,7 +103,8 @@ final class ShadowTraffic {
                         1,
                         Priority.NORMAL,
                         true,
-                        job.memoryLimit());
+                        job.memoryLimit(),
+                        job.fetchedAt(cursors));
                 exchanges
                         .transport
                         .call(node, WorkerCalls.SCAN, request, TIMEOUT)

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -199,12 +200,10 @@ final class Split {
         return kind == Kind.GROUP && nodes.stream().noneMatch(this::isNewTo);
     }
 
-    /** Whether some other node, which is not in doubt, is at work on these cursors or has yet to be asked for them. */
-    boolean hasAlternativeTo(String node, PeerHealth health) {
+    /** Whether some other node, which is worth trying, is at work on these cursors or has yet to be asked for them. */
+    boolean hasAlternativeTo(String node, Predicate<String> isWorthTrying) {
         for (String other : nodes) {
-            if (!other.equals(node)
-                    && !wasSetBackBy(other)
-                    && !health.peer(other).isSuspect()) {
+            if (!other.equals(node) && !wasSetBackBy(other) && isWorthTrying.test(other)) {
                 return true;
             }
         }

@@ -16,9 +16,14 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** Divides one node's scans into splits: one for each group if those are few, or else one for each range of groups. Thread-safe. */
+/** Divides one node's scans into splits: one for each group if those are few and little travels, or else one for each range of groups. Thread-safe. */
 final class Splits {
     private static final int CHAINS_KEPT = 256;
+
+    /** Sixteen copies take as long as seven do through four relays, which add a round trip. */
+    private static final long MOST_UNRELAYED_BYTES = 4 << 20;
+
+    private static final int LEAST_RELAYED_TASKS = 9;
 
     private final Branching branching;
     private final String self;
@@ -36,7 +41,8 @@ final class Splits {
 
     List<Split> of(ExchangeManager.Job job, boolean onRelay) {
         List<Split> splits = byGroup(job.index(), job.cursors(), onRelay);
-        if (!onRelay && splits.size() <= branching.treeAbove()) {
+        boolean bulky = !onRelay && fillsTheLink(job, splits.size());
+        if (!onRelay && !bulky && splits.size() <= branching.treeAbove()) {
             return splits;
         }
         Chain chain = chain(job.index());
@@ -44,8 +50,29 @@ final class Splits {
         Timings timings = Timings.of(catalog.state());
         int tasks = timings.areSparing() ? setsAmong(splits) : chain.tasksFor(splits.size());
         int fanOut = branching.under(timings).fanOut();
-        boolean few = onRelay ? tasks <= fanOut : chain.nodes() <= branching.treeAbove();
-        return few ? splits : ranges(job.index(), splits, Math.max(2, new Tree(fanOut).width(tasks)));
+        boolean few = onRelay ? tasks <= fanOut : Math.min(splits.size(), chain.nodes()) <= branching.treeAbove();
+        if (!few) {
+            int count = Math.max(2, new Tree(fanOut).width(tasks));
+            return ranges(job.index(), splits, count, timings.areSparing() || job.byJoinIndex());
+        }
+        int sets = setsAmong(splits);
+        return bulky
+                        && fillsTheLink(
+                                job,
+                                Math.min(
+                                        sets,
+                                        chain.nodes()
+                                                / splits.getFirst().nodes().size()))
+                ? ranges(job.index(), splits, (int) Math.round(Math.sqrt(sets)), true)
+                : splits;
+    }
+
+    /** Whether so many tasks would keep this node's link busy for longer than it takes to share them among relays. */
+    private static boolean fillsTheLink(ExchangeManager.Job job, int tasks) {
+        return job.byJoinIndex()
+                && !job.merge().isEmpty()
+                && tasks >= LEAST_RELAYED_TASKS
+                && tasks * (job.bytes() + job.replyBytes()) > MOST_UNRELAYED_BYTES;
     }
 
     /** The cursors must be in rising order of shard. */
@@ -63,9 +90,9 @@ final class Splits {
     }
 
     /** @param count at least two, so that each level of a tree has less to do than the one above */
-    private List<Split> ranges(IndexInfo index, List<Split> groups, int count) {
+    private List<Split> ranges(IndexInfo index, List<Split> groups, int count, boolean wholeSets) {
         List<Split> ranges = new ArrayList<>();
-        int reach = Timings.of(catalog.state()).areSparing() ? (groups.size() / count - 1) / 2 : 0;
+        int reach = wholeSets ? (groups.size() / count - 1) / 2 : 0;
         for (int i = 1, from = 0; i <= count; i++) {
             int to = i == count ? groups.size() : boundaryNear(i * groups.size() / count, groups, reach);
             List<Split> range = groups.subList(from, to);

@@ -13,9 +13,11 @@ import org.apache.lucene.util.ArrayUtil;
 /** Keeps a bit for each place, in blocks, since a key batch has only a stretch of the places. */
 final class DistinctPlacesOperator extends Operator {
     private static final int BLOCK_PLACES = Batch.TARGET_ROWS;
+    private static final int BLOCK_WORDS = BLOCK_PLACES / Long.SIZE;
 
     private final int column;
     private final boolean asWords;
+    private final boolean fromWords;
     private final Memory memory;
     private final Runnable checkpoint;
     private long[][] blocks = {};
@@ -27,6 +29,7 @@ final class DistinctPlacesOperator extends Operator {
         super(next);
         column = step.column();
         asWords = step.asWords();
+        fromWords = step.fromWords();
         memory = context.memory().part();
         checkpoint = context.checkpoint();
     }
@@ -35,6 +38,10 @@ final class DistinctPlacesOperator extends Operator {
     public boolean accept(Batch rows) {
         LongVector places = (LongVector) rows.column(column);
         long[] values = places.values();
+        if (fromWords) {
+            addWords(values, ((LongVector) rows.column(1)).values());
+            return true;
+        }
         for (int row = 0; row < values.length; row++) {
             if (places.isNull(row)) {
                 anyNull = true;
@@ -46,11 +53,18 @@ final class DistinctPlacesOperator extends Operator {
         return true;
     }
 
+    private void addWords(long[] numbers, long[] bits) {
+        for (int row = 0; row < numbers.length; row++) {
+            int word = (int) numbers[row];
+            blockAt(word / BLOCK_WORDS)[word % BLOCK_WORDS] |= bits[row];
+        }
+    }
+
     private long[] blockAt(int index) {
         if (index >= blocks.length || blocks[index] == null) {
             memory.add(BLOCK_PLACES / Byte.SIZE);
             blocks = ArrayUtil.grow(blocks, index + 1);
-            blocks[index] = new long[BLOCK_PLACES / Long.SIZE];
+            blocks[index] = new long[BLOCK_WORDS];
         }
         return blocks[index];
     }

@@ -4,7 +4,6 @@ import io.cutline.core.data.Column;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.join.IndexJoin;
-import io.cutline.shard.numbering.NumberSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,18 +26,12 @@ public sealed interface ByNumbers {
     }
 
     /**
-     * As {@link Select}, among some numbers only.
+     * As {@link Select}, among some numbers only. Those come with the requests, so that each node gets only its own.
      *
-     * @param sets one for each shard that is asked
      * @param withNewer whether all the numbers beyond a set's extent are among them too
      */
     @Tag(1)
-    record Fetch(Column key, List<NumberSet> sets, boolean withNewer) implements ByNumbers {
-        @Override
-        public long size() {
-            return sets.stream().mapToLong(NumberSet::size).sum();
-        }
-    }
+    record Fetch(Column key, long size, boolean withNewer) implements ByNumbers {}
 
     /** The rows that join some numbers of other indices. A cursor's batch is then a place of the first join. */
     @Tag(2)

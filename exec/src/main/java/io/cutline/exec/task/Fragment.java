@@ -95,6 +95,17 @@ public record Fragment(
                                 && aggregate.calls().isEmpty()));
     }
 
+    public boolean readsJoinIndex() {
+        return numbers.orElse(null) instanceof ByNumbers.Join;
+    }
+
+    /** What each worker's page is known to take: a bit for each number, if that is what it gives. Otherwise 0. */
+    public long replyBytes() {
+        return readsJoinIndex() && !steps.isEmpty() && steps.getLast() instanceof Step.DistinctPlaces
+                ? numbers.orElseThrow().size() / Byte.SIZE
+                : 0;
+    }
+
     /** Whether about as many rows leave as the scan finds. */
     boolean givesEachRow() {
         return steps.stream()
@@ -121,7 +132,7 @@ public record Fragment(
     public List<Step> merge() {
         return switch (steps.isEmpty() ? null : steps.getLast()) {
             case Step.Aggregate aggregate -> List.of(aggregate.fromStates());
-            case Step.DistinctPlaces places when !places.asWords() -> List.of(new Step.DistinctPlaces(0));
+            case Step.DistinctPlaces places -> List.of(places.ofItsOutput());
             case Step.Sort _, Step.Limit _ -> List.of(steps.getLast());
             case Step.GroupLimit _, Step.Rank _ -> List.of(steps.get(steps.size() - 2), steps.getLast());
             case null, default -> List.of();

@@ -29,6 +29,9 @@ final class IndexJoinTask extends NumbersTask {
     /** Fewer keys are soon sent as they are. */
     private static final int MANY_KEYS = 20_000;
 
+    /** To look even one key up in more, a node must first read their whole column, for seconds. */
+    private static final long MANY_DOCUMENTS = 10_000_000;
+
     private final List<IndexJoin> joins;
     private final IndexJoin driver;
     private final List<Batch> rows = new ArrayList<>();
@@ -183,6 +186,7 @@ final class IndexJoinTask extends NumbersTask {
 
     @Override
     boolean isWorthAnotherReplica(List<Readers.Position> declined) {
-        return joins.stream().anyMatch(join -> join.size() > MANY_KEYS);
+        return joins.stream().anyMatch(join -> join.size() > MANY_KEYS)
+                || declined.stream().mapToLong(Readers.Position::documents).sum() > MANY_DOCUMENTS;
     }
 }

@@ -4,6 +4,7 @@ import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.wire.Added;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.shard.numbering.NumberSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -19,6 +20,7 @@ import java.util.UUID;
  * @param priority at which the worker starts it
  * @param mayDecline whether other replicas are left to ask, so that this one should refuse if it is still cold
  * @param memoryLimit what the caller's role lets the query hold on each node
+ * @param fetched for a {@link ByNumbers.Fetch}, the numbers of each of these shards
  */
 public record ScanRequest(
         UUID scan,
@@ -30,9 +32,24 @@ public record ScanRequest(
         int pageShare,
         Priority priority,
         @Added(tag = 0, skippable = true) boolean mayDecline,
-        @Added(tag = 9, skippable = true) Optional<Limit> memoryLimit) {
+        @Added(tag = 9, skippable = true) Optional<Limit> memoryLimit,
+        @Added(tag = 10) List<NumberSet> fetched) {
     /** A page is at most this share of what its query may hold. */
     public static final int PAGES_PER_QUERY = 128;
+
+    /** For a scan that fetches no numbers. */
+    public ScanRequest(
+            UUID scan,
+            Optional<Packed> fragment,
+            List<ShardCursor> cursors,
+            boolean ordered,
+            long timeoutMillis,
+            int pageShare,
+            Priority priority,
+            boolean mayDecline,
+            Optional<Limit> memoryLimit) {
+        this(scan, fragment, cursors, ordered, timeoutMillis, pageShare, priority, mayDecline, memoryLimit, List.of());
+    }
 
     /** The size of those of its parts that are large. */
     long largeBytes() {

@@ -51,8 +51,8 @@ final class SelectTask extends NumbersTask {
         MemoryAccount account = newContext(memory).account(memory);
         if (asked instanceof ByNumbers.Fetch fetch) {
             NumberScanner scanner = fragment.numberScanner(fetch.key());
-            Map<Integer, NumberSet> byShard =
-                    Maps.uniqueIndex(fetch.sets(), set -> set.extent().name().shard());
+            Map<Integer, NumberSet> byShard = Maps.uniqueIndex(
+                    request.fetched(), set -> set.extent().name().shard());
             readEach(
                     Lists.map(shards, shard -> new ShardBatch(List.of(shard))),
                     fetch.size() > MANY_FETCHED,

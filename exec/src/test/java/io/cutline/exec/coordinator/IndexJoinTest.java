@@ -166,6 +166,31 @@ class IndexJoinTest {
         }
     }
 
+    @Test
+    void aNewSuppliersKeyComesWithItsNumber() throws IOException {
+        start(TestCluster.SETTINGS);
+        cluster.network.kill("n0");
+        Plan join = count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS));
+        long pairs = joinedOrders(Kind.INNER).size();
+        assertJoinsByNumbers(join, pairs);
+
+        cluster.network.loseReplies((_, reply) -> reply instanceof Spellers.Spelled);
+        cluster.write("suppliers", List.of(cluster.put("suppliers", "new", List.of("supplier-7.example", 1))));
+        assertJoinsByNumbers(
+                join,
+                pairs
+                        + IntStream.range(0, ORDERS)
+                                .filter(order -> keyOfOrder(order) == 7)
+                                .count());
+    }
+
+    private void assertJoinsByNumbers(Plan count, long expected) {
+        try (Execution execution = cluster.start("n3", count)) {
+            assertThat(TestCluster.rows(execution)).containsExactly(List.of(expected));
+            assertThat(String.join("\n", execution.analysis())).contains("joined by a join index");
+        }
+    }
+
     /** It happens at a request that begins inside the rows of the hot key. */
     @ParameterizedTest
     @CsvSource({"INNER, WORKER_DIES", "SEMI, WORKER_DIES", "INNER, EVERY_WORKER_DECLINES", "SEMI, EVERY_WORKER_DECLINES"

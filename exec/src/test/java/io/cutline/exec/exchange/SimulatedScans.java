@@ -26,6 +26,7 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.plan.physical.Step;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
@@ -95,6 +96,12 @@ final class SimulatedScans {
     Optional<Duration> longestQueue = Optional.empty();
 
     Duration serviceTime = Duration.ofMillis(2);
+
+    // As in a job.
+    boolean byJoinIndex;
+    long replyBytes;
+    List<Step> merge = List.of();
+
     private final Map<String, Long> freeFromNanos = new HashMap<>();
     private IndexInfo index;
     private ClusterState known;
@@ -297,7 +304,8 @@ final class SimulatedScans {
                 .toList();
         Packed fragment = Packed.of(Codec.of(String.class), "fragment");
         UUID id = new UUID(sim.random().nextLong(), sim.random().nextLong());
-        var job = new ExchangeManager.Job(id, index, cursors, fragment, false, 0, List.of(), Optional.empty());
+        var job = new ExchangeManager.Job(
+                id, index, cursors, fragment, false, 0, merge, Optional.empty(), byJoinIndex, replyBytes, List.of());
 
         ExchangeManager.LocalWorker local = localWorkers.getOrDefault(coordinator.self(), _ -> {
             throw new AssertionError("the coordinator holds no shard");

@@ -117,7 +117,10 @@ final class ModelScans {
                 false,
                 index.name().hashCode(),
                 List.of(),
-                Optional.empty());
+                Optional.empty(),
+                false,
+                0,
+                List.of());
         Exchange<Packed> exchange = exchanges.open(job, this::work, memory);
         return read(exchange, new ArrayList<>())
                 .whenComplete((_, _) -> exchange.close())

@@ -41,11 +41,20 @@ public sealed interface Step {
      * Gives each place that one column has, once and in rising order, in which they pack into a few bits each.
      *
      * @param asWords whether to give a bitmap of them instead: a row for each word, with its number and its bits
+     * @param fromWords whether its input is such rows too
      */
     @Tag(30)
-    record DistinctPlaces(int column, @Added(tag = 0) boolean asWords) implements Step {
+    record DistinctPlaces(
+            int column,
+            @Added(tag = 0) boolean asWords,
+            @Added(tag = 1) boolean fromWords) implements Step {
         public DistinctPlaces(int column) {
-            this(column, false);
+            this(column, false, false);
+        }
+
+        /** The step that makes one such output of several. */
+        public DistinctPlaces ofItsOutput() {
+            return new DistinctPlaces(0, asWords, asWords);
         }
     }
 

@@ -94,7 +94,11 @@ final class TagRewrite {
             var existence = new NumberedJoin.Existence(candidate.probe().kind() == Plan.Join.Kind.SEMI, fused(rest));
             List<NumberedSide> sides = List.of(side(candidate, IndexJoin.Match.MEMBER_ONCE, true, filling, false));
             return new NumberedJoin(
-                    without(sides), List.of(new Step.DistinctPlaces(0, true)), sides, false, Optional.of(existence));
+                    without(sides),
+                    List.of(new Step.DistinctPlaces(0, true, false)),
+                    sides,
+                    false,
+                    Optional.of(existence));
         });
     }
 

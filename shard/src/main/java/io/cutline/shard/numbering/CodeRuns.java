@@ -1,5 +1,6 @@
 package io.cutline.shard.numbering;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.store.ByteArrayDataInput;
@@ -16,6 +17,9 @@ final class CodeRuns implements Edges.Words {
     /** The lowest code, a width in bits, and how far each code is above the lowest. */
     private static final int PACKED = 2;
 
+    /** Before any of those: how many codes there are, and what each stands for. */
+    private static final int MAPPED = 3;
+
     /** About what a run takes beyond a packed code. */
     private static final int BITS_PER_RUN = 12;
 
@@ -30,13 +34,39 @@ final class CodeRuns implements Edges.Words {
 
     CodeRuns(byte[] encoded, NumberSet.Sink sink) {
         this.encoded = encoded;
-        this.sink = sink;
         in = new ByteArrayDataInput(encoded);
+        this.sink = throughMaps(sink);
         runLeft = in.eof() ? Integer.MAX_VALUE : 0;
         form = in.eof() ? RUNS : in.readByte();
         code = form == RUNS ? 0 : in.readVInt();
         width = form == PACKED ? in.readByte() : 0;
         nextBit = (long) Byte.SIZE * in.getPosition();
+    }
+
+    private NumberSet.Sink throughMaps(NumberSet.Sink last) {
+        if (in.eof() || encoded[in.getPosition()] != MAPPED) {
+            return last;
+        }
+        in.skipBytes(1);
+        int[] map = new int[in.readVInt()];
+        Arrays.setAll(map, _ -> in.readVInt());
+        return throughMaps((block, keys, own) -> last.add(block, keys, map[own]));
+    }
+
+    /** The same codes, to be read as their entries in a map. It does not open them. */
+    static byte[] mapped(byte[] encoded, int[] map) {
+        if (Arrays.stream(map).allMatch(code -> code == 0)) {
+            return new byte[0];
+        }
+        Bytes out = new Bytes();
+        out.put(MAPPED);
+        out.putCount(map.length);
+        Arrays.stream(map).forEach(out::putCount);
+        byte[] head = out.toArray();
+        return ByteBuffer.allocate(head.length + encoded.length)
+                .put(head)
+                .put(encoded)
+                .array();
     }
 
     /** @param recode gives the code to write for each of these, and the same each time */

@@ -9,14 +9,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Some numbers of one shard, each with a code, as bytes that can be passed on unopened.
  *
  * @param extent reaches past the highest number, and as little further as it can
  * @param size how many numbers it has
+ * @param newest the keys of the numbers that its shard has just given. A node that gets sets often so never has to ask for any
  */
-public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBytes) {
+public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBytes, Optional<Spelling> newest) {
     /** By hand, since a request has one for each shard of an origin. */
     public static final Codec<NumberSet> CODEC = new Codec<>() {
         @Override
@@ -29,6 +31,13 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
             out.writeCount(set.size);
             out.writeBytes(set.edgeBytes);
             out.writeBytes(set.codeBytes);
+            out.writeBoolean(set.newest.isPresent());
+            set.newest.ifPresent(newest -> {
+                out.writeCount(newest.from());
+                out.writeCount(newest.lengths().length);
+                Arrays.stream(newest.lengths()).forEach(length -> out.writeCount(length - Spelling.NULL));
+                out.writeBytes(newest.bytes());
+            });
         }
 
         @Override
@@ -38,7 +47,20 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
                     in.readCount(),
                     in.readLong(),
                     in.readBoolean() ? Optional.of(readName(in)) : Optional.empty());
-            return new NumberSet(extent, in.readCount(), in.readBytes(), in.readBytes());
+            return new NumberSet(
+                    extent,
+                    in.readCount(),
+                    in.readBytes(),
+                    in.readBytes(),
+                    in.readBoolean() ? Optional.of(readSpelling(extent.name(), in)) : Optional.empty());
+        }
+
+        private static Spelling readSpelling(NumberingName name, WireIn in) {
+            int from = in.readCount();
+            int[] lengths = IntStream.generate(() -> in.readCount() + Spelling.NULL)
+                    .limit(in.readCount())
+                    .toArray();
+            return new Spelling(name, from, lengths, in.readBytes());
         }
 
         private static void writeName(WireOut out, NumberingName name) {
@@ -62,6 +84,10 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
         }
     };
 
+    public NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBytes) {
+        this(extent, size, edgeBytes, codeBytes, Optional.empty());
+    }
+
     /** Takes a set's numbers in rising order. */
     public interface Sink {
         /** Bit {@code i} of {@code keys} stands for the number {@code 64 * block + i}. They all have this code, and there is at least one. */
@@ -84,6 +110,11 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
                 numbers.length,
                 Edges.encode(bits, firstChunk),
                 CodeRuns.encode(codes, codes.length, IntUnaryOperator.identity()));
+    }
+
+    /** The same numbers, with each code replaced by its entry in a map. */
+    public NumberSet withCodes(int[] map) {
+        return new NumberSet(extent, size, edgeBytes, CodeRuns.mapped(codeBytes, map), newest);
     }
 
     public void forEach(Sink sink) {
@@ -131,6 +162,9 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
 
     /** About what it takes, in memory or sent. */
     public long sizeInBytes() {
-        return 64L + edgeBytes.length + codeBytes.length;
+        return 64L
+                + edgeBytes.length
+                + codeBytes.length
+                + newest.map(keys -> keys.bytes().length).orElse(0);
     }
 }

@@ -17,8 +17,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IOUtils;
 
 /** One epoch as a replica has it: its file, the writes since, and which of the shard's rows is in which slot. Thread-safe. */
@@ -38,6 +36,7 @@ final class Numbering {
     private final Room room;
     private final Tail tail;
     private final OrderedColumns columns;
+    private final NewestKeys newestKeys;
 
     /** By row, for the rows that were written before the epoch. Made only for scans that find their rows in the parts. */
     private final Map<Part, int[]> slotsByPart = new MapMaker().weakKeys().makeMap();
@@ -56,6 +55,7 @@ final class Numbering {
         this.room = room;
         name = new NumberingName(index, shard, epoch.key().name(), epoch.number(), file.size(), file.digest());
         columns = new OrderedColumns(room);
+        newestKeys = new NewestKeys(name);
         tail = new Tail(file.size(), file.digest());
         tail.restore(saved.writes(), new ByteArrayDataInput(saved.bytes()));
         followedSeqNo = epoch.seqNo() + saved.writes();
@@ -273,18 +273,12 @@ final class Numbering {
 
     Spelling spell(int from, int to) throws IOException {
         Tail.Seen seen = newest();
-        KeyList.Keys keys = keys(seen);
-        int[] lengths = new int[Math.clamp((long) Math.min(to, seen.count()) - from, 0, PAGE_NUMBERS)];
-        BytesRefBuilder bytes = new BytesRefBuilder();
-        int count = 0;
-        for (; count < lengths.length && bytes.length() < PAGE_BYTES; count++) {
-            BytesRef key = keys.at(from + count);
-            lengths[count] = key == null ? Spelling.NULL : key.length;
-            if (key != null) {
-                bytes.append(key);
-            }
-        }
-        return new Spelling(name, from, Arrays.copyOf(lengths, count), Arrays.copyOf(bytes.bytes(), bytes.length()));
+        int count = Math.clamp((long) Math.min(to, seen.count()) - from, 0, PAGE_NUMBERS);
+        return Spelling.of(name, from, count, keys(seen), PAGE_BYTES);
+    }
+
+    Optional<Spelling> newestKeys(Tail.Seen seen) {
+        return newestKeys.of(seen);
     }
 
     Optional<Renumbering> renumbering(int from, int to) {

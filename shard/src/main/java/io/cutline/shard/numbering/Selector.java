@@ -53,7 +53,12 @@ final class Selector implements AutoCloseable {
                     .map(few -> combine(few, reader.seen()))
                     .orElseGet(() -> readRows(reader));
         }
-        NumberSet set = new NumberSet(reader.extent(bits.end()), size, Edges.encode(bits, 0), codeBytes);
+        NumberSet set = new NumberSet(
+                reader.extent(bits.end()),
+                size,
+                Edges.encode(bits, 0),
+                codeBytes,
+                reader.numbering().newestKeys(reader.seen()));
         memory.add(set.sizeInBytes());
         return set;
     }

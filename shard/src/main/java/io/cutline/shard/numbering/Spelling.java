@@ -6,8 +6,12 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.value.Values;
 import io.cutline.shard.column.Coding;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * The keys of consecutive numbers.
@@ -18,6 +22,37 @@ import org.apache.lucene.util.BitUtil;
 public record Spelling(NumberingName name, int from, int[] lengths, byte[] bytes) {
     /** In place of a length, for a row that has no key. */
     public static final int NULL = -1;
+
+    /** Of so many numbers, or of fewer if their keys reach so many bytes. */
+    static Spelling of(NumberingName name, int from, int most, KeyList.Keys keys, int enoughBytes) throws IOException {
+        int[] lengths = new int[most];
+        BytesRefBuilder bytes = new BytesRefBuilder();
+        int count = 0;
+        for (; count < lengths.length && bytes.length() < enoughBytes; count++) {
+            BytesRef key = keys.at(from + count);
+            lengths[count] = key == null ? NULL : key.length;
+            if (key != null) {
+                bytes.append(key);
+            }
+        }
+        return new Spelling(name, from, Arrays.copyOf(lengths, count), Arrays.copyOf(bytes.bytes(), bytes.length()));
+    }
+
+    /** Without the numbers below this one, which may be all of them. */
+    public Spelling startingAt(int number) {
+        if (number <= from) {
+            return this;
+        }
+        int skipped = Math.min(number - from, lengths.length);
+        int offset = Arrays.stream(lengths, 0, skipped)
+                .map(length -> Math.max(0, length))
+                .sum();
+        return new Spelling(
+                name,
+                number,
+                Arrays.copyOfRange(lengths, skipped, lengths.length),
+                Arrays.copyOfRange(bytes, offset, bytes.length));
+    }
 
     /** The first number that it does not spell. */
     public int to() {

@@ -1,6 +1,7 @@
 package io.cutline.shard.projection;
 
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.join.NumberSource;
 import io.cutline.shard.join.Origin;
@@ -8,6 +9,7 @@ import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.KnownNumbers;
 import io.cutline.shard.numbering.NumberingName;
 import io.cutline.shard.numbering.Renumbering;
+import io.cutline.shard.numbering.Spelling;
 import io.cutline.shard.slab.Homes;
 import io.cutline.shard.slab.KeyIds;
 import io.cutline.shard.slab.LearntNumbers;
@@ -143,6 +145,31 @@ public final class Learner {
             extent.next().ifPresent(next -> want(next, next.sorted()));
         }
         return learnt;
+    }
+
+    /** Takes the keys that came with a set, if they follow on from what is known. */
+    void overhear(Spelling newest) {
+        LearntNumbers numbers = toGoOnWith(newest);
+        if (numbers != null) {
+            try {
+                CpuScheduler.keepingCore(() -> Effort.unstoppable(() -> numbers.add(newest, ids)));
+            } catch (NoRoomException _) {
+                // They are then asked for, which makes room or gives up.
+            }
+        }
+    }
+
+    private synchronized LearntNumbers toGoOnWith(Spelling newest) {
+        for (Lesson lesson : byShard.get(newest.name().shard())) {
+            int count = lesson.numbers.count();
+            if (!full
+                    && count >= newest.from()
+                    && count < newest.to()
+                    && lesson.numbers.name().equals(newest.name())) {
+                return lesson.numbers;
+            }
+        }
+        return null;
     }
 
     private Lesson want(NumberingName name, int count) {

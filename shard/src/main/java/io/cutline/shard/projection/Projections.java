@@ -210,6 +210,10 @@ public final class Projections implements AutoCloseable {
                 .toList();
         Demand demand = joinIndex(indexOf(readers), all.getFirst());
         demand.ask(need, all.subList(1, all.size()), 1);
+        for (int i = 0; i < joins.size(); i++) {
+            Learner learner = all.get(i);
+            joins.get(i).sets().forEach(set -> set.newest().ifPresent(learner::overhear));
+        }
         List<List<Extent>> extents = joins.stream()
                 .map(join -> join.sets().stream().map(NumberSet::extent).toList())
                 .toList();

@@ -13,6 +13,8 @@ import java.util.List;
 final class Sample {
     private static final int BLOCKS = 24;
     private static final int MANY_BLOCKS = 512;
+    private static final int TELLING_MATCHES = 16;
+    private static final int MANY_ROWS = 500_000;
     private static final double GOLDEN_RATIO = 0.618034;
     /** Finding no match in a sample does not mean that there is none. */
     private static final double LEAST_MATCHES = 0.25;
@@ -46,12 +48,17 @@ final class Sample {
     static long estimate(Scan scan, List<Slice> slices) {
         long allRows = slices.stream().mapToLong(Slice::rows).sum();
         Sample sample = new Sample(scan, slices, BLOCKS);
-        if (sample.rows < allRows && sample.isClustered()) {
+        if (sample.rows < allRows && (sample.isClustered() || sample.isTooSmallFor(allRows))) {
             sample = new Sample(scan, slices, MANY_BLOCKS);
         }
         return sample.rows == allRows
                 ? sample.matches
                 : (long) Math.ceil(Math.max((double) sample.matches, LEAST_MATCHES) * allRows / sample.rows);
+    }
+
+    /** Among so many rows each match stands for thousands, and a plan for none would be far from that for two. */
+    private boolean isTooSmallFor(long allRows) {
+        return matches < TELLING_MATCHES && allRows >= MANY_ROWS;
     }
 
     /** Whether only a few blocks could match at all, or the few that do are thick with matches. */

@@ -7,7 +7,7 @@ import io.cutline.shard.numbering.Spelling;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
-/** Which key each number of one numbering spells, as far as this node has learnt. It only grows. One thread adds while others read. */
+/** Which key each number of one numbering spells, as far as this node has learnt. It only grows. Readers take no lock. */
 public final class LearntNumbers {
     /** Stands for it, without holding it. */
     public final Object identity = new Object();
@@ -60,7 +60,9 @@ public final class LearntNumbers {
         return known.digests();
     }
 
-    public synchronized void add(Spelling spelling, KeyIds keys) {
+    /** It may repeat numbers, but must leave no gap. */
+    public synchronized void add(Spelling given, KeyIds keys) {
+        Spelling spelling = given.startingAt(count);
         append(spelling.name(), spelling.from(), keys.intern(spelling));
         known.add(spelling);
     }
