@@ -242,6 +242,37 @@ class BackupTest {
                 [["1970-01-01T00:00:02.024Z", "a", null], ["2024-01-06T00:00:00Z", null, 7]]"""));
     }
 
+    /** It was taken by 886b2548, which gave these values. Every field was sent 1.005 and -0.125. */
+    @Test
+    void aBackupOfTheSecondFormatKeepsItsRounding() throws IOException {
+        Files.createSymbolicLink(
+                dir.resolve("backup"),
+                Path.of("src/test/resources/backup-of-format-2").toAbsolutePath());
+
+        run(fresh, "restore").require();
+
+        assertThat(answer(fresh, "SELECT concat_ws(' ', m, \"o.m\", \"k.m\", ms) FROM rounded ORDER BY _id")
+                        .get("rows"))
+                .isEqualTo(Json.parse("""
+                [["1.00 1.00 1.00 {1.00}"], ["-0.12 -0.12 -0.12 {-0.12}"]]"""));
+    }
+
+    @Test
+    void aRestoredIndexKnowsWhereItWasAlwaysDynamic() throws IOException {
+        rest.put("/opened", "{\"mappings\": {\"properties\": {\"o\": {\"dynamic\": true}}}}")
+                .require();
+        rest.put("/opened/_doc/1", "{\"early\": 1}").require();
+        rest.put("/opened/_mapping", "{\"dynamic\": true}").require();
+
+        run(cluster, "backup", "opened").require();
+        run(fresh, "restore").require();
+
+        assertThat(UnmappedFieldsTest.statusesOfLacking(fresh.rest(0), "opened", "early"))
+                .containsOnly(400);
+        assertThat(UnmappedFieldsTest.statusesOfLacking(fresh.rest(0), "opened", "o.unseen"))
+                .containsOnly(200);
+    }
+
     @Test
     void aBackupUnderWritesIsNotTorn() throws IOException {
         for (String index : List.of("/causes", "/effects")) {

@@ -94,6 +94,26 @@ class ImportTest {
     }
 
     @Test
+    void moneyRoundsAndUnseenFieldsAreMissingAsTheyDidThere() throws IOException {
+        source.put("/tills", """
+                {"mappings": {"properties": {"m": {"type": "scaled_float", "scaling_factor": 100,
+                  "fields": {"dimes": {"type": "scaled_float", "scaling_factor": 10}}}}}}""").require();
+        for (String amount : List.of("1.005", "-0.125", "-0.25", "2.675")) {
+            source.put("/tills/_doc/" + amount + "?refresh=true", "{\"m\": " + amount + "}")
+                    .require();
+        }
+
+        Program.run(Map.of(), command("tills")).require();
+
+        copy.post("/tills/_refresh", "").require();
+        String search = """
+                {"sort": ["m", "m.dimes"], "query": {"bool": {"must_not": {"exists": {"field": "unseen"}}}}}""";
+        assertThat(copy.post("/tills/_search", search).require().findValues("sort"))
+                .hasSize(4)
+                .isEqualTo(source.post("/tills/_search", search).require().findValues("sort"));
+    }
+
+    @Test
     void whatWouldGiveAnotherSetOfDocumentsIsRefused() throws IOException {
         source.put("/tenants", """
                 {"settings": {"number_of_shards": 4}, "aliases": {"first": {"filter": {"term": {"tenant": 0}}}}}""").require();

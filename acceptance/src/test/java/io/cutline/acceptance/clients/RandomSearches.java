@@ -20,7 +20,7 @@ final class RandomSearches {
               'tags': {'type': 'keyword', 'meta': {'array': 'true'}}, 'sizes': {'type': 'short', 'meta': {'array': 'true'}},
               'lines': {'type': 'nested', 'properties': {'sku': {'type': 'keyword'}, 'n': {'type': 'long'},
                 'lots': {'type': 'nested', 'properties': {'n': {'type': 'long'}}}}},
-              'o': {'properties': {'Q\\") --': {'type': 'keyword'}, 'm': {'type': 'long'}}}}}}""";
+              'o': {'dynamic': 'strict', 'properties': {'Q\\") --': {'type': 'keyword'}, 'm': {'type': 'long'}}}}}}""";
 
     /** As JSON spells them, with \\u0027 for a quote. */
     private static final String[] KEYWORDS = {

@@ -21,7 +21,8 @@ class WideSearchesTest {
     }
 
     private static RestClient withWideField(String type, LocalCluster cluster) {
-        String field = "{'type': '" + type + "', 'properties': {" + forEachField("'f%d': {'type': 'long'}", ",") + "}}";
+        String field = "{'type': '" + type + "', 'dynamic': 'strict', 'properties': {"
+                + forEachField("'f%d': {'type': 'long'}", ",") + "}}";
         cluster.rest(0)
                 .put(
                         "/wide",

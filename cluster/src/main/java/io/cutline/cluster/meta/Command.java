@@ -128,10 +128,11 @@ public sealed interface Command {
             List<Mapping.Field> fields,
             @Added(tag = 1) Map<String, Mapping.Dynamic> dynamic,
             @Added(tag = 2) String meta,
-            @Added(tag = 0) int groupsRevision)
+            @Added(tag = 0) int groupsRevision,
+            @Added(tag = 3) Map<String, Boolean> alwaysDynamic)
             implements Command {
         public PutMapping(String index, Mapping added, int groupsRevision) {
-            this(index, added.fields(), added.dynamic(), added.meta(), groupsRevision);
+            this(index, added.fields(), added.dynamic(), added.meta(), groupsRevision, added.alwaysDynamic());
         }
 
         @Override
@@ -139,7 +140,7 @@ public sealed interface Command {
             IndexInfo old = state.requireIndex(index);
             // Merging takes quadratic time, so a request that is too large by itself is refused first.
             IndexRules.checkFields(new Mapping(fields));
-            Mapping mapping = revisedPast(groupsRevision, old.mapping()).with(new Mapping(fields, dynamic, meta, 0, 0));
+            Mapping mapping = revisedPast(groupsRevision, old.mapping()).with(new Mapping(fields, dynamic, meta, 0, 0, alwaysDynamic));
             IndexRules.checkFields(mapping);
             return TableName.requireDistinct(state.withIndex(old.withMapping(mapping)));
         }

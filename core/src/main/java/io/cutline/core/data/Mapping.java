@@ -1,5 +1,6 @@
 package io.cutline.core.data;
 
+import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
@@ -28,13 +29,15 @@ import java.util.stream.Stream;
  * @param meta the user's {@code _meta}, as JSON, or empty
  * @param keepDeletesMillis the setting {@code gc_deletes}, or 0
  * @param revision counts the changes to anything but the fields
+ * @param alwaysDynamic by the keys of {@code dynamic}: whether every earlier revision mapped or refused the new fields there
  */
 public record Mapping(
         List<Field> fields,
         @Added(tag = 1) Map<String, Dynamic> dynamic,
         @Added(tag = 2) String meta,
         @Added(tag = 3) long keepDeletesMillis,
-        @Added(tag = 4) int revision) {
+        @Added(tag = 4) int revision,
+        @Added(tag = 5) Map<String, Boolean> alwaysDynamic) {
     public static final Mapping EMPTY = new Mapping(List.of());
 
     public static final String ROOT = "";
@@ -155,6 +158,13 @@ public record Mapping(
     public Mapping {
         fields = List.copyOf(fields);
         dynamic = dynamic.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(dynamic));
+        alwaysDynamic = alwaysDynamic.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(alwaysDynamic));
+    }
+
+    /** Nothing is known of its earlier revisions. */
+    public Mapping(
+            List<Field> fields, Map<String, Dynamic> dynamic, String meta, long keepDeletesMillis, int revision) {
+        this(fields, dynamic, meta, keepDeletesMillis, revision, Map.of());
     }
 
     public Mapping(List<Field> fields) {
@@ -206,13 +216,34 @@ public record Mapping(
 
     /** What becomes of something unmapped at a dotted name, or below it. */
     public Dynamic dynamicAt(String path) {
+        return dynamic.getOrDefault(objectThatRules(path), Dynamic.FALSE);
+    }
+
+    private String objectThatRules(String path) {
         for (int end = path.length(); end > 0; end = path.lastIndexOf('.', end - 1)) {
-            Dynamic own = dynamic.get(path.substring(0, end));
-            if (own != null) {
-                return own;
+            String object = path.substring(0, end);
+            if (dynamic.containsKey(object)) {
+                return object;
             }
         }
-        return dynamic.getOrDefault(ROOT, Dynamic.FALSE);
+        return ROOT;
+    }
+
+    /** Whether a value at this dotted name would have been mapped or refused, whenever it had been written. */
+    public boolean wasAlwaysDynamicAt(String path) {
+        return dynamicAt(path) != Dynamic.FALSE && alwaysDynamic.getOrDefault(objectThatRules(path), false);
+    }
+
+    /** For a new index, which has had no other. */
+    public Mapping asFirst() {
+        return new Mapping(fields, dynamic, meta, keepDeletesMillis, revision, Maps.asMap(dynamic.keySet(), _ -> true));
+    }
+
+    /** Whether a document may have a value at this dotted name, or below it, that is in no column. */
+    public boolean mayHoldUnmapped(String path) {
+        Stream<String> below = dynamic.keySet().stream().filter(object -> object.startsWith(path + "."));
+        return field(path).filter(field -> field.type() != FieldType.NESTED).isEmpty()
+                && !Stream.concat(Stream.of(path), below).allMatch(this::wasAlwaysDynamicAt);
     }
 
     /** This mapping with the fields that it lacks. Refuses a change of a field, and a name used for both a value and an object. */
@@ -224,24 +255,31 @@ public record Mapping(
                 merged.add(added);
             }
         }
-        return new Mapping(merged, dynamic, meta, keepDeletesMillis, revision).checkObjects();
+        return new Mapping(merged, dynamic, meta, keepDeletesMillis, revision, alwaysDynamic).checkObjects();
     }
 
     /** This mapping with another's fields, and with whatever that says of unmapped fields and as {@code _meta}. */
     public Mapping with(Mapping other) {
         Map<String, Dynamic> objects = new TreeMap<>(dynamic);
         objects.putAll(other.dynamic);
-        return revised(objects, other.meta.isEmpty() ? meta : other.meta, keepDeletesMillis)
+        return revised(objects, other.alwaysDynamic, other.meta.isEmpty() ? meta : other.meta, keepDeletesMillis)
                 .with(other.fields);
     }
 
     public Mapping keepingDeletes(long millis) {
-        return revised(dynamic, meta, millis);
+        return revised(dynamic, Map.of(), meta, millis);
     }
 
-    private Mapping revised(Map<String, Dynamic> objects, String newMeta, long millis) {
-        boolean same = objects.equals(dynamic) && newMeta.equals(meta) && millis == keepDeletesMillis;
-        return same ? this : new Mapping(fields, objects, newMeta, millis, revision + 1);
+    /** @param stated what a request says of {@link #alwaysDynamic}, which overrules what is known */
+    private Mapping revised(Map<String, Dynamic> objects, Map<String, Boolean> stated, String newMeta, long millis) {
+        Map<String, Boolean> always = new TreeMap<>();
+        objects.keySet().forEach(object -> always.put(object, wasAlwaysDynamicAt(object)));
+        boolean same = objects.equals(dynamic)
+                && always.entrySet().containsAll(stated.entrySet())
+                && newMeta.equals(meta)
+                && millis == keepDeletesMillis;
+        always.putAll(stated);
+        return same ? this : new Mapping(fields, objects, newMeta, millis, revision + 1, always);
     }
 
     /** Whether it can take a field of that name. */
@@ -278,7 +316,8 @@ public record Mapping(
                 later.dynamic,
                 later.meta,
                 later.keepDeletesMillis,
-                later.revision);
+                later.revision,
+                later.alwaysDynamic);
     }
 
     private static void refuseClash(Field known, Field added) {

@@ -29,7 +29,8 @@ record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange
         }
         Mapping mapping = Mapping.EMPTY
                 .with(MappingJson.parse(mappings, Mapping.EMPTY))
-                .keepingDeletes(SettingsJson.keepDeletesMillis(settings).orElse(0));
+                .keepingDeletes(SettingsJson.keepDeletesMillis(settings).orElse(0))
+                .asFirst();
         return new IndexDefinition(SettingsJson.parse(settings), mapping, AliasEndpoints.parse(index, aliases));
     }
 

@@ -67,11 +67,15 @@ final class MappingJson {
     /** False in a field without {@link FieldOption#DECIMAL}, so that a copy of its mapping rounds as it does. */
     private static final String BY_DIGITS = "round_by_digits";
 
+    /** False where documents may be older than {@code dynamic}. A request states it for documents that were copied in. */
+    private static final String ALWAYS_DYNAMIC = "always_dynamic";
+
     private static final String USUAL_FORMAT = "strict_date_optional_time||epoch_millis";
 
     private final Mapping existing;
     private final List<Mapping.Field> fields = new ArrayList<>();
     private final Map<String, Mapping.Dynamic> dynamic = new TreeMap<>();
+    private final Map<String, Boolean> alwaysDynamic = new TreeMap<>();
 
     private MappingJson(Mapping existing) {
         this.existing = existing;
@@ -93,7 +97,7 @@ final class MappingJson {
                 .map(field -> Table.checked(field.within(both.nestingAt(field.path()))))
                 .toList();
         // No shard may ever be given a field that it cannot read.
-        return new DocumentParser(new Mapping(fields, parsed.dynamic, meta, 0, 0)).mapping();
+        return new DocumentParser(new Mapping(fields, parsed.dynamic, meta, 0, 0, parsed.alwaysDynamic)).mapping();
     }
 
     private void addObject(String path, ObjectNode object) {
@@ -102,6 +106,13 @@ final class MappingJson {
             switch (option.getKey()) {
                 case "properties", "enabled" -> {}
                 case "dynamic" -> dynamic.put(path, dynamic(option.getValue(), owner));
+                case ALWAYS_DYNAMIC -> {
+                    if (!object.has("dynamic")) {
+                        throw ErrorCode.BAD_DOCUMENT.error(
+                                "[", ALWAYS_DYNAMIC, "] needs [dynamic] beside it in [", owner, "]");
+                    }
+                    alwaysDynamic.put(path, flag(object, ALWAYS_DYNAMIC, owner));
+                }
                 default -> requireNoEffect(option.getKey(), option.getValue(), owner);
             }
         }
@@ -268,7 +279,12 @@ final class MappingJson {
         if (!mapping.meta().isEmpty()) {
             root.putRawValue("_meta", new RawValue(mapping.meta()));
         }
-        mapping.dynamic().forEach((path, dynamic) -> nodeAt(root, path).put("dynamic", name(dynamic)));
+        mapping.dynamic().forEach((path, dynamic) -> {
+            ObjectNode object = nodeAt(root, path).put("dynamic", name(dynamic));
+            if (dynamic != Mapping.Dynamic.FALSE && !mapping.wasAlwaysDynamicAt(path)) {
+                object.put(ALWAYS_DYNAMIC, false);
+            }
+        });
         for (Mapping.Field field : mapping.fields()) {
             ObjectNode node = nodeAt(root, field.path());
             if (field.has(FieldOption.SUB_FIELD)) {

@@ -96,7 +96,6 @@ final class DeleteByQuery {
             throw ErrorCode.BAD_REQUEST.error("[requests_per_second] must be above zero, or -1");
         }
         List<QueryDsl.Condition> conditions = QueryDsl.compile(body.get("query"), targets, reading);
-        targets.requireFieldsKnownToAll();
         matches = targets.union(scope -> Sql.of(
                 "SELECT ?, d._id, d._seq_no FROM ? WHERE ?",
                 Sql.number(scope.place()),

@@ -82,6 +82,9 @@ record Scope(Targets targets, int place, List<String> nesting) {
 
     /** The field of that name, or else those of the object. */
     List<Field> fieldsAt(String name) {
+        if (nesting.contains(name)) {
+            targets.use(name);
+        }
         return (nesting.contains(name) ? Optional.<Field>empty() : field(name))
                 .map(List::of)
                 .orElseGet(() -> new Table(index().mapping(), nesting)

@@ -129,6 +129,7 @@ public final class Targets {
     private boolean isAlike(IndexInfo then, IndexInfo now) {
         return then.uuid().equals(now.uuid())
                 && then.epoch() == now.epoch()
+                && fieldsChecked.stream().noneMatch(now.mapping()::mayHoldUnmapped)
                 && now.mapping().startsWith(then.mapping())
                 && now.mapping().fields().stream()
                         .skip(then.mapping().fields().size())
@@ -145,7 +146,7 @@ public final class Targets {
         fieldsUsed.add(field);
     }
 
-    /** A field that no index maps is taken to be in no document, but only where the mappings make sure of that. */
+    /** A document is taken to lack a field that its index does not map, but only where the mapping makes sure of that. */
     void use(String field) {
         if (!fieldsChecked.add(field)) {
             return;
@@ -155,29 +156,8 @@ public final class Targets {
         if (!mapped && (field.contains("*") || field.startsWith("_") || field.length() > Mapping.MAX_NAME_LENGTH)) {
             throw Options.unsupported(
                     "the field [" + field + "]", "name one that is mapped, _id, _index, _shard or _seq_no");
-        } else if (!mapped) {
-            indices.stream()
-                    .filter(index -> index.mapping().dynamicAt(field) == Mapping.Dynamic.FALSE)
-                    .forEach(index -> refuse(field, index));
         }
-    }
-
-    /** For work that must not take a document to lack a field or an object merely because its own index does not map that. */
-    void requireFieldsKnownToAll() {
-        for (String field : fieldsChecked) {
-            indices.stream()
-                    .filter(index -> mayHoldUnmapped(index.mapping(), field))
-                    .forEach(index -> refuse(field, index));
-        }
-    }
-
-    /** A mapping that has been revised may have had another {@code dynamic} for its earlier documents. */
-    private static boolean mayHoldUnmapped(Mapping mapping, String name) {
-        Stream<String> below = mapping.dynamic().keySet().stream().filter(object -> object.startsWith(name + "."));
-        return mapping.field(name).isEmpty()
-                && (mapping.revision() > 0
-                        || Stream.concat(Stream.of(name), below)
-                                .anyMatch(path -> mapping.dynamicAt(path) == Mapping.Dynamic.FALSE));
+        indices.stream().filter(index -> index.mapping().mayHoldUnmapped(field)).forEach(index -> refuse(field, index));
     }
 
     private static void refuse(String field, IndexInfo index) {
@@ -189,7 +169,7 @@ public final class Targets {
                         field,
                         "] is not mapped in [",
                         index.name(),
-                        "]. Add it to the mapping, which covers the earlier documents too");
+                        "], whose documents may have it all the same. Add it to the mapping, which covers the earlier documents too");
     }
 
     private static boolean maps(IndexInfo index, String field) {

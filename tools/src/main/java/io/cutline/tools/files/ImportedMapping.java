@@ -164,6 +164,7 @@ final class ImportedMapping {
         if (ignoresMalformed && !whole.has("ignore_malformed")) {
             whole.put("ignore_malformed", true);
         }
+        SavedMappings.roundAsDouble(whole);
         if (acceptsField(whole)) {
             return whole;
         }

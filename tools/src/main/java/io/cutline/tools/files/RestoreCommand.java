@@ -50,6 +50,8 @@ public final class RestoreCommand implements Callable<Integer> {
         for (Manifest.Index index : indices) {
             if (remote(index).describe().isPresent()) {
                 throw new IllegalStateException(index.name() + " exists, so nothing was restored");
+            } else if (index.mappings() != null) {
+                SavedMappings.spellOut(index.mappings(), manifest.format());
             }
         }
         try (CutReader reader = new CutReader(options.node());

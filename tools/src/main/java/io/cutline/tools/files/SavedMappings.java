@@ -1,0 +1,36 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.stream.Stream;
+
+/** Spells out what a mapping left unsaid where it came from, and what a new index would otherwise take differently. */
+final class SavedMappings {
+    private SavedMappings() {}
+
+    /** Changes the mapping of a backup in place. */
+    static void spellOut(JsonNode mappings, int format) {
+        parts(mappings).toList().forEach(part -> {
+            if (format == 2) {
+                roundAsDouble(part);
+            } else if (part.has("dynamic") && !part.has("always_dynamic")) {
+                // The restore itself sets the rule only after the documents.
+                part.put("always_dynamic", true);
+            }
+        });
+    }
+
+    /** As OpenSearch does, and the builds that wrote backups of format 2: 1.005 is 1.00. */
+    static void roundAsDouble(ObjectNode field) {
+        if (field.path("type").asText().equals("scaled_float")) {
+            field.put("round_by_digits", false);
+        }
+    }
+
+    /** Itself, and its objects, fields and sub-fields at any depth. */
+    private static Stream<ObjectNode> parts(JsonNode definition) {
+        Stream<JsonNode> inner =
+                Stream.of("properties", "fields").map(definition::path).flatMap(JsonNode::valueStream);
+        return Stream.concat(Stream.of((ObjectNode) definition), inner.flatMap(SavedMappings::parts));
+    }
+}
