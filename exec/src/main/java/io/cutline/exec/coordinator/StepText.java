@@ -93,7 +93,11 @@ final class StepText {
         List<String> theirs = tableColumns.apply(probe.table());
         List<BuildKey> keys = physicalPlan.tables().get(probe.table()).keys();
         List<String> conditions = new ArrayList<>();
-        for (int i = 0; i < keys.size(); i++) {
+        boolean narrowed = probe.keys().size() < keys.size();
+        if (narrowed) {
+            conditions.add("the number of " + columns.get(probe.keys().getFirst()));
+        }
+        for (int i = 0; i < keys.size() && !narrowed; i++) {
             String equals = keys.get(i).nullsMatch() ? " is not distinct from " : " = ";
             conditions.add(columns.get(probe.keys().get(i))
                     + equals

@@ -184,6 +184,18 @@ class IndexJoinTest {
                                 .count());
     }
 
+    @Test
+    void aJoinOnTwoColumnsGoesByTheNumbersOfOne() throws IOException {
+        start(TestCluster.SETTINGS);
+        var keys = List.of(new Plan.Join.Key(0, 0, false), new Plan.Join.Key(1, 1, false));
+        Plan wanted = scan("suppliers", WANTED);
+        long pairs = IntStream.range(0, WANTED)
+                .filter(number -> keyOfSupplier(number) == keyOfOrder(number))
+                .count();
+        assertJoinsByNumbers(count(new Plan.Join(Kind.INNER, ALL_ORDERS, wanted, keys, Expr.TRUE)), pairs);
+        assertJoinsByNumbers(count(new Plan.Join(Kind.ANTI, wanted, ALL_ORDERS, keys, Expr.TRUE)), WANTED - pairs);
+    }
+
     private void assertJoinsByNumbers(Plan count, long expected) {
         try (Execution execution = cluster.start("n3", count)) {
             assertThat(TestCluster.rows(execution)).containsExactly(List.of(expected));

@@ -70,6 +70,18 @@ public record NumberedJoin(
         if (!(pipeline.source() instanceof Pipeline.Scan scan) || scan.keys().isEmpty() || !isWhole(scan, facts)) {
             return Optional.empty();
         }
+        return onSingleKeys(plan, pipeline, facts)
+                .or(() -> CompositeKey.narrowings(plan, pipeline)
+                        .flatMap(one ->
+                                onSingleKeys(one.plan(), one.pipeline(), facts)
+                                        .filter(join -> join.numbers(one.table()))
+                                        .stream())
+                        .findFirst());
+    }
+
+    private static Optional<NumberedJoin> onSingleKeys(
+            PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts) {
+        var scan = (Pipeline.Scan) pipeline.source();
         List<Step> steps = pipeline.steps();
         List<Candidate> possible = IntStream.range(0, Math.min(steps.size(), MOST_STEPS_BEFORE))
                 .mapToObj(at -> candidate(plan, pipeline, at))

@@ -7,6 +7,7 @@ import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.Write;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
@@ -32,9 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class LocalNumberings implements Numberings {
     private static final Logger LOG = LoggerFactory.getLogger(LocalNumberings.class);
 
-    /** Every node that has rows by those numbers must rewrite them, so a node renews only about this many a second. */
-    private static final double RENEWED_ROWS_PER_TICK = 100_000;
-
     private final ProjectionMode mode;
     private final Room room;
     private final Preparations preparations;
@@ -44,9 +42,6 @@ public final class LocalNumberings implements Numberings {
     private final Map<Keyed<UUID>, Demand> demands = new ConcurrentHashMap<>();
     private final Map<Keyed<ShardNumberings>, Renewal> renewals = new ConcurrentHashMap<>();
     private final Proposals proposals = new Proposals();
-
-    /** For the thread that maintains. */
-    private double nextRenewalTick;
 
     private record Keyed<T>(T owner, Column key) {}
 
@@ -232,20 +227,14 @@ public final class LocalNumberings implements Numberings {
         if (!(shard.openReader(shard.maxSeqNo()) instanceof Shard.Opened.Ready(var reader))) {
             return;
         }
-        Optional<Renewal.Wish> wish;
+        Optional<Write.Renumber> wish;
         try (reader) {
             wish = renewal.wish(demandOf(renewal.shard(), renewal.key()), (PartsReader) reader);
         }
-        if (wish.isEmpty()
-                || (!wish.get().urgent() && nextRenewalTick >= room.tick() + 1)
-                || !renewal.shard().couldSort()) {
-            return;
+        if (wish.isPresent() && renewal.shard().couldSort()) {
+            renewal.tried();
+            proposals.send(renewal.shard(), wish.get());
         }
-        if (!wish.get().urgent()) {
-            nextRenewalTick = Math.max(nextRenewalTick, (double) room.tick()) + shard.count() / RENEWED_ROWS_PER_TICK;
-        }
-        renewal.tried();
-        proposals.send(renewal.shard(), wish.get().entry());
     }
 
     private static void attempt(ShardNumberings shard, IORunnable work) {

@@ -30,6 +30,9 @@ final class Renewal {
     /** A replica keeps two epochs, so the third must wait until every node has left the first. */
     private static final int LEAST_TICKS = 3 * ShardNumberings.TICKS_OF_NOTICE;
 
+    /** Every node that has rows by those numbers must rewrite them, so an index renews only about this many a second. */
+    private static final int RENEWED_ROWS_PER_TICK = 300_000;
+
     private static final int TICKS_BETWEEN_TRIES = 5;
     private static final int TICKS_UNTIL_IDLE = 600;
 
@@ -45,8 +48,9 @@ final class Renewal {
     /** How long to wait after the next epoch that this replica fails to keep. Each costs every other node too. */
     private long ticksAfterLoss = LEAST_TICKS;
 
-    /** @param urgent whether scans have no numbers at all until then */
-    record Wish(Write.Renumber entry, boolean urgent) {}
+    // The last epoch that it has wanted to replace, and from when.
+    private long wornEpoch;
+    private long wornAtTick;
 
     Renewal(ShardNumberings shard, Column key, Room room) {
         this.shard = shard;
@@ -98,13 +102,12 @@ final class Renewal {
     }
 
     /** For one thread. */
-    Optional<Wish> wish(Demand demand, PartsReader reader) throws IOException {
+    Optional<Write.Renumber> wish(Demand demand, PartsReader reader) throws IOException {
         List<LocalEpoch> epochs = shard.of(key);
         if (epochs.isEmpty()) {
             return scans.get() < scansToRepay()
                     ? Optional.empty()
-                    : Optional.of(
-                            new Wish(new Write.Renumber(key, demand.orderAfter(List.of(), true, reader), 0), true));
+                    : Optional.of(new Write.Renumber(key, demand.orderAfter(List.of(), true, reader), 0));
         }
         LocalEpoch newest = epochs.getLast();
         Epoch epoch = newest.epoch();
@@ -121,9 +124,23 @@ final class Renewal {
         ticksAfterLoss = lost ? 2 * ticksAfterLoss : LEAST_TICKS;
         boolean due = lost || reader.seqNo() - epoch.seqNo() >= writesAllowed(epoch);
         List<Column> order = demand.orderAfter(epoch.order(), due, reader);
-        return due || !order.equals(epoch.order())
-                ? Optional.of(new Wish(new Write.Renumber(key, order, epoch.number()), lost))
+        return lost || ((due || !order.equals(epoch.order())) && hasItsTurn(epoch, reader))
+                ? Optional.of(new Write.Renumber(key, order, epoch.number()))
                 : Optional.empty();
+    }
+
+    /**
+     * A burst of writes or a change of filters wears all an index's shards at once, on nodes that know nothing of one another. So
+     * each waits as long as those before it need, unless writes come so fast that it might lose its numbers meanwhile.
+     */
+    private boolean hasItsTurn(Epoch epoch, PartsReader reader) {
+        if (wornEpoch != epoch.number()) {
+            wornEpoch = epoch.number();
+            wornAtTick = room.tick();
+        }
+        long rows = shard.shard().count();
+        return room.tick() - wornAtTick >= shard.shard().settings().shard() * rows / RENEWED_ROWS_PER_TICK
+                || reader.seqNo() - epoch.seqNo() >= Numbering.mostWrites(rows) / 2;
     }
 
     private long scansToRepay() {

@@ -22,7 +22,15 @@ final class NumberedCopy implements AutoCloseable {
     Path folder;
     int writesUntilFailure = Integer.MAX_VALUE;
 
+    private final ShardStore.Settings settings;
+
     NumberedCopy(Path folder, Limits limits, Queue<Write.Renumber> proposals) throws IOException {
+        this(folder, SETTINGS, limits, proposals);
+    }
+
+    NumberedCopy(Path folder, ShardStore.Settings settings, Limits limits, Queue<Write.Renumber> proposals)
+            throws IOException {
+        this.settings = settings;
         store = new LuceneShardStore(
                 limits, background::nanoTime, background, path -> new FaultyDisk(path, this::maybeFail));
         numberings().proposeThrough((_, _, entry) -> {
@@ -45,7 +53,7 @@ final class NumberedCopy implements AutoCloseable {
     private void open(Path at) throws IOException {
         folder = at;
         writesUntilFailure = Integer.MAX_VALUE;
-        shard = store.open(at, SETTINGS, _ -> {});
+        shard = store.open(at, settings, _ -> {});
     }
 
     /** Loses power, and comes back with this disk. */

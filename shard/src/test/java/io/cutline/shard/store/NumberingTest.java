@@ -17,6 +17,7 @@ import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.numbering.Extent;
@@ -444,6 +445,19 @@ class NumberingTest {
         assertThat(bytesOf(byKey)).isGreaterThan(1000);
         assertThat(scanFor(200, Column.ID, byKey)).hasSize(1);
         assertThat(bytesOf(byKey) + bytesOf(n(Op.EQ, 1))).isLessThan(60);
+    }
+
+    @Test
+    void aShardIsRenewedOnlyWhenThoseBeforeItHaveHadTheirTime() throws IOException {
+        copy.close();
+        var thousandth = new ShardStore.Settings(OneShard.INDEX, 0, 1000, 1000);
+        copy = new NumberedCopy(root.resolve("late"), thousandth, OneShard.ROOMY, proposals);
+        apply(15_000, i -> document("d" + i, "k", i % 4));
+        assertThat(scanFor(40, Column.ID, n(Op.EQ, 1))).hasSize(1);
+
+        apply(3000, i -> document("d" + i, "k", i % 3));
+        assertThat(scanFor(45, Column.ID, n(Op.EQ, 1))).isEmpty();
+        assertThat(scanFor(10, Column.ID, n(Op.EQ, 1))).hasSize(1);
     }
 
     private int bytesOf(Expr filter) {
