@@ -1,5 +1,6 @@
 package io.cutline.core.settings;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -11,6 +12,7 @@ public sealed interface Kind {
     Kind BYTES = new Size();
     Kind TIME = new Time();
     Kind FLAG = new Flag();
+    Kind FOLDER = new Folder();
     Pattern AMOUNT = Pattern.compile("(\\d{1,18}) ?([a-z%]*)");
 
     static Kind count(int least) {
@@ -110,6 +112,27 @@ public sealed interface Kind {
         @Override
         public String print(long value) {
             return Boolean.toString(value != 0);
+        }
+    }
+
+    /** Its text is all there is to it, and may be empty for none. */
+    record Folder() implements Kind {
+        @Override
+        public String name() {
+            return "folder";
+        }
+
+        @Override
+        public long parse(String text, long heapBytes) {
+            if (!text.isEmpty() && !Path.of(text).isAbsolute()) {
+                throw new IllegalArgumentException("an absolute path");
+            }
+            return 0;
+        }
+
+        @Override
+        public String print(long value) {
+            return "";
         }
     }
 

@@ -1,7 +1,9 @@
 package io.cutline.core.settings;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /**
@@ -50,6 +52,10 @@ public enum NodeSetting {
             Kind.BYTES,
             "100mb",
             "How much a node sends and receives each second to rebuild or move replicas. 0 is no limit."),
+    SNAPSHOT_ROOT(
+            Kind.FOLDER,
+            new Default("none", _ -> 0),
+            "Repositories of type `fs` must lie under this. See [snapshots](snapshots.md)."),
     /**
      * The three forced modes let a test reach each way to scan on little data. They are off because {@code auto} builds
      * a projection only where it should pay: one cut a real shard's scans from 87 to 103 CPU-ms to 13 to 17, but made
@@ -125,6 +131,13 @@ public enum NodeSetting {
     public String choice() {
         assert kind instanceof Kind.Choice : this;
         return kind.print(value());
+    }
+
+    public Optional<Path> folder() {
+        assert kind.equals(Kind.FOLDER) : this;
+        return Optional.of(NodeSettings.inForce().print(this))
+                .filter(path -> !path.isEmpty())
+                .map(Path::of);
     }
 
     public String type() {

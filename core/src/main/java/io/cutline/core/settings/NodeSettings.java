@@ -66,7 +66,9 @@ public final class NodeSettings {
     }
 
     public String print(NodeSetting setting) {
-        return setting.kind().print(get(setting));
+        return setting.kind().equals(Kind.FOLDER)
+                ? given.getOrDefault(setting.key(), "")
+                : setting.kind().print(get(setting));
     }
 
     public boolean isGiven(NodeSetting setting) {

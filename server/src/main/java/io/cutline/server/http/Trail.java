@@ -7,6 +7,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
+import io.cutline.net.state.Repository;
 import io.cutline.server.net.Client;
 import io.cutline.server.security.AuditLog;
 import io.cutline.server.security.Users;
@@ -90,6 +91,9 @@ final class Trail {
     private static Optional<JsonNode> withoutPassword(byte[] body) {
         try {
             if (body.length <= MOST_BODY_BYTES && Json.MAPPER.readTree(body) instanceof ObjectNode json) {
+                if (json.get("settings") instanceof ObjectNode settings) {
+                    Repository.SECRETS.stream().filter(settings::has).forEach(secret -> settings.put(secret, "***"));
+                }
                 return Optional.of(json.has("password") ? json.put("password", "***") : json);
             }
             return Optional.empty();

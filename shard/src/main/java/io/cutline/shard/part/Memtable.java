@@ -156,11 +156,11 @@ public final class Memtable extends Part {
      * The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped.
      *
      * @param columns false to leave the rows' values in their sources
-     * @param floorSeqNo rows that were superseded by then are left out
+     * @param floorSeqNo rows and tombstones that were superseded by then are left out
      */
     public Iterator<List<IndexableField>> toLucene(Crowding crowding, boolean columns, long floorSeqNo) {
         Stream<Newest.Tombstone> standing = IntStream.range(0, tombstones.size())
-                .filter(i -> newest.get(tombstones.get(i).idBytes()) == ~i)
+                .filter(i -> mayStandFrom(floorSeqNo, i))
                 .mapToObj(i -> unpack(tombstones.get(i)));
         SegmentLayout layout = layout();
         return Stream.concat(
@@ -170,6 +170,12 @@ public final class Memtable extends Part {
                                 .map(row -> columns ? layout.fields(row, crowding) : layout.sourceOnly(row)),
                         standing.map(tombstone -> layout.fields(tombstone)))
                 .iterator();
+    }
+
+    /** A copy that is rewound needs a tombstone that has been overwritten since. */
+    private boolean mayStandFrom(long floorSeqNo, int tombstone) {
+        int last = newest.get(tombstones.get(tombstone).idBytes());
+        return last == ~tombstone || entry(last).seqNo() > floorSeqNo;
     }
 
     private SegmentLayout layout() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 
@@ -42,8 +43,29 @@ final class SideTable {
     }
 
     static void decode(String encoded, long floorSeqNo, List<Segment> to) {
+        read(encoded, floorSeqNo, new SideTable(to)::mark);
+    }
+
+    /** The table as it was at a number, against that as its floor. {@code ended} is told its rows, in order. */
+    static String rewind(String encoded, long floorSeqNo, long throughSeqNo, LongConsumer ended) {
+        ByteBuffersDataOutput out = new ByteBuffersDataOutput();
+        long[] previous = {0};
+        read(encoded, floorSeqNo, (seqNo, at) -> {
+            if (at <= throughSeqNo) {
+                write(out, seqNo - previous[0], 0, false);
+                previous[0] = seqNo;
+                ended.accept(seqNo);
+            }
+        });
+        return Base64.getEncoder().encodeToString(out.toArrayCopy());
+    }
+
+    private interface Marks {
+        void mark(long seqNo, long at);
+    }
+
+    private static void read(String encoded, long floorSeqNo, Marks table) {
         ByteArrayDataInput in = new ByteArrayDataInput(Base64.getDecoder().decode(encoded));
-        SideTable table = new SideTable(to);
         long seqNo = 0;
         while (!in.eof()) {
             long head = in.readVLong();

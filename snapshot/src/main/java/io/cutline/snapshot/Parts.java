@@ -1,0 +1,63 @@
+package io.cutline.snapshot;
+
+import io.cutline.cluster.ClusterNode;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Transport;
+import io.cutline.cut.CutService;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.Repository;
+import io.cutline.snapshot.archive.Archive;
+import io.cutline.snapshot.store.BlobStores;
+import io.cutline.snapshot.store.RepositorySettings;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IOSupplier;
+
+/** What snapshots use of their node. */
+record Parts(ClusterNode node, CutService cuts, BlobStores stores) {
+    ClusterState state() {
+        return node.catalog().state();
+    }
+
+    /** With every change that was acknowledged before this call. */
+    ClusterState currentState() {
+        return node.catalog().sync().join();
+    }
+
+    Transport transport() {
+        return node.detours();
+    }
+
+    Archive archive(Repository repository) throws IOException {
+        return new Archive(stores.open(repository));
+    }
+
+    RepositorySettings presentSettingsOf(Repository repository) {
+        return new RepositorySettings(state().repositories().getOrDefault(repository.name(), repository));
+    }
+
+    /** Runs blocking work on a platform thread of its own. Nothing interrupts that, since it would close a shard's files. */
+    static <T> CompletableFuture<T> inBackground(IOSupplier<T> work) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return work.get();
+                    } catch (IOException e) {
+                        throw ErrorCode.REPOSITORY_FAILED.error(reasonOf(e));
+                    }
+                },
+                Thread.ofPlatform().name("snapshot").daemon()::start);
+    }
+
+    /** The message of a file system's exception may be no more than a path. */
+    static String reasonOf(Throwable failure) {
+        return switch (failure) {
+            case FileSystemException _ -> failure.toString();
+            case IOException _ -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+            default -> CutlineException.of(failure).getMessage();
+        };
+    }
+}

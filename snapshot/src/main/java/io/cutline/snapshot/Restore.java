@@ -1,0 +1,192 @@
+package io.cutline.snapshot;
+
+import com.google.common.collect.Maps;
+import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.meta.IndexRules;
+import io.cutline.cluster.placement.InitialPlacement;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.net.state.AliasWrites;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.Repository;
+import io.cutline.net.state.Restoring;
+import io.cutline.snapshot.archive.Archive;
+import io.cutline.snapshot.archive.Begun;
+import io.cutline.snapshot.archive.Definitions;
+import io.cutline.snapshot.archive.Ended;
+import io.cutline.snapshot.archive.Manifest;
+import io.cutline.snapshot.archive.Piece;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+
+/** One request to restore. It creates all its indices in one step, and they then need neither it nor its node. */
+public final class Restore {
+    private static final Duration LOOK_EVERY = Duration.ofMillis(20);
+
+    /**
+     * @param rename gives an index's new name
+     * @param renameAlias likewise, or is empty to restore no alias
+     */
+    public record Request(
+            IndexChoice indices,
+            UnaryOperator<String> rename,
+            Optional<UnaryOperator<String>> renameAlias,
+            UnaryOperator<IndexSettings> settings,
+            boolean withGlobalState) {}
+
+    private record Source(Restoring restoring, Manifest manifest) {}
+
+    private final Parts parts;
+    private final Request request;
+    private final List<IndexInfo> indices = new ArrayList<>();
+    private final Set<String> leftAlone = new TreeSet<>();
+
+    Restore(Parts parts, Request request) {
+        this.parts = parts;
+        this.request = request;
+    }
+
+    void start(Repository repository, Summary snapshot) throws IOException {
+        Archive archive = parts.archive(repository);
+        Ended ended = snapshot.ended().orElseThrow();
+        Map<String, Begun.Index> held =
+                Maps.uniqueIndex(snapshot.begun().orElseThrow().indices(), Begun.Index::name);
+        Map<String, Source> sources = new TreeMap<>();
+        for (String name : request.indices().among(Maps.asMap(held.keySet(), List::of))) {
+            Piece manifest = ended.manifests().get(held.get(name).uuid());
+            Restoring restoring = new Restoring(
+                    repository.name(), snapshot.name().name(), manifest.owner(), manifest.sum(), Optional.empty());
+            String renamed = request.rename().apply(name);
+            IndexRules.checkName(renamed);
+            if (sources.put(renamed, new Source(restoring, archive.manifest(manifest))) != null) {
+                throw ErrorCode.BAD_REQUEST.error("two indices would be restored as [", renamed, "]");
+            }
+        }
+        archive.requireWhole(sources.values().stream().map(Source::manifest).toList());
+        Definitions definitions =
+                archive.getRecord(Definitions.class, ended.definitions().orElseThrow());
+        parts.node()
+                .snapshots()
+                .submit(state -> plan(state, sources, definitions))
+                .join();
+    }
+
+    private Command plan(ClusterState before, Map<String, Source> sources, Definitions definitions) {
+        Plan plan = new Plan(before);
+        sources.forEach((name, source) -> {
+            IndexSettings settings = request.settings().apply(source.manifest().settings());
+            List<GroupInfo> groups = InitialPlacement.groups(plan.state, settings, new SecureRandom());
+            IndexInfo index = new IndexInfo(
+                            name,
+                            UUID.randomUUID(),
+                            0,
+                            false,
+                            settings,
+                            source.manifest().mapping(),
+                            groups)
+                    .withAliases(freeAliases(source.manifest(), before), 0)
+                    .restoredFrom(source.restoring());
+            ClusterState without = plan.state;
+            plan.add(new Command.CreateIndex(index));
+            IndexRules.checkRoomForGroups(without, index);
+            indices.add(index);
+        });
+        if (request.withGlobalState()) {
+            definitions
+                    .templates()
+                    .forEach(template -> plan.offer(template.name(), new Command.PutTemplate(template, true)));
+        }
+        return new Command.Together(plan.steps);
+    }
+
+    /** One that is in use would gain a second index, and so cease to be a table and to take writes. */
+    private Map<String, AliasWrites> freeAliases(Manifest manifest, ClusterState state) {
+        Map<String, AliasWrites> free = new HashMap<>();
+        request.renameAlias()
+                .ifPresent(rename -> manifest.aliases().forEach((old, writes) -> {
+                    String alias = rename.apply(old);
+                    if (state.named(alias).isEmpty()) {
+                        free.put(alias, writes);
+                    } else {
+                        leftAlone.add(alias);
+                    }
+                }));
+        return free;
+    }
+
+    /** Steps, and the state that they lead to. */
+    private final class Plan {
+        final List<Command> steps = new ArrayList<>();
+        ClusterState state;
+
+        Plan(ClusterState state) {
+            this.state = state;
+        }
+
+        void add(Command step) {
+            state = step.applyTo(state);
+            steps.add(step);
+        }
+
+        void offer(String name, Command step) {
+            try {
+                add(step);
+            } catch (CutlineException _) {
+                leftAlone.add(name);
+            }
+        }
+    }
+
+    /** As they were created. */
+    public List<IndexInfo> indices() {
+        return indices;
+    }
+
+    /** The names of what was not restored beside the indices, since it clashes with what the cluster has. */
+    public Set<String> leftAlone() {
+        return leftAlone;
+    }
+
+    /**
+     * Returns once every node serves the indices.
+     *
+     * @param check throws to stop the waiting. The restore goes on
+     */
+    public void await(Runnable check) {
+        while (!areOpenIn(parts.state())) {
+            check.run();
+            LockSupport.parkNanos(LOOK_EVERY.toNanos());
+        }
+        // It changes nothing, but waits until the others have heard as much.
+        parts.node().snapshots().submit(_ -> new Command.Together(List.of())).join();
+    }
+
+    private boolean areOpenIn(ClusterState state) {
+        boolean all = true;
+        for (IndexInfo created : indices) {
+            IndexInfo index = state.index(created.name())
+                    .filter(now -> now.uuid().equals(created.uuid()))
+                    .orElseThrow(() -> ErrorCode.RESTORE_FAILED.error("index [", created.name(), "] was deleted"));
+            if (index.restoring().flatMap(Restoring::failure).isPresent()) {
+                throw ErrorCode.RESTORE_FAILED.error(index.describeNotOpen());
+            }
+            all &= index.open();
+        }
+        return all;
+    }
+}

@@ -1,0 +1,216 @@
+package io.cutline.snapshot;
+
+import io.cutline.cluster.ClusterNode;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.Glob;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.cut.CutService;
+import io.cutline.net.state.Repository;
+import io.cutline.net.state.Restoring;
+import io.cutline.snapshot.archive.Archive;
+import io.cutline.snapshot.archive.Begun;
+import io.cutline.snapshot.archive.Damaged;
+import io.cutline.snapshot.archive.Ended;
+import io.cutline.snapshot.archive.SnapshotName;
+import io.cutline.snapshot.archive.Tally;
+import io.cutline.snapshot.store.BlobStores;
+import io.cutline.snapshot.store.RepositorySettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** What a client can do with snapshots, through any node. Each method blocks, and throws IOException if the repository fails it. Thread-safe. */
+public final class Snapshots {
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Each holds a cut, and a few threads on every node. */
+    private static final int MOST_IN_THE_MAKING = 8;
+
+    /** @param tally empty unless the node is making the snapshot */
+    record Progress(Optional<Tally> tally) {}
+
+    private static final Rpc<UUID, Progress> PROGRESS =
+            Rpc.of("snapshot.progress", Rpc.Lane.BULK, UUID.class, Progress.class);
+
+    private final Parts parts;
+    private final Repositories repositories;
+    private final Map<UUID, Making> makings = new ConcurrentHashMap<>();
+
+    /** @param root the folder that repositories of type {@code fs} must lie under */
+    public Snapshots(ClusterNode node, CutService cuts, Optional<Path> root) {
+        parts = new Parts(node, cuts, new BlobStores(root));
+        repositories = new Repositories(parts);
+        new Sender(parts).serve();
+        node.snapshots().restoreThrough(new Fetcher(parts));
+        parts.transport()
+                .serve(
+                        PROGRESS,
+                        (_, id) -> CompletableFuture.completedFuture(new Progress(
+                                Optional.ofNullable(makings.get(id)).map(Making::tally))));
+    }
+
+    public Repositories repositories() {
+        return repositories;
+    }
+
+    /** Returns once the snapshot is listed. The future fails unless it is a success. */
+    public CompletableFuture<Summary> create(Repository repository, String name, Making.Request request)
+            throws IOException {
+        requireWritable(repository);
+        SnapshotName snapshot = new SnapshotName(name, UUID.randomUUID());
+        Making making = new Making(parts, repository, snapshot, request);
+        makings.put(snapshot.id(), making);
+        try {
+            if (makings.size() > MOST_IN_THE_MAKING) {
+                throw ErrorCode.OVERLOADED.error("a node makes at most ", MOST_IN_THE_MAKING, " snapshots at once");
+            }
+            return making.start()
+                    .whenComplete((_, _) -> makings.remove(snapshot.id()))
+                    .copy();
+        } catch (IOException | RuntimeException e) {
+            makings.remove(snapshot.id());
+            throw e;
+        }
+    }
+
+    /** Oldest first. */
+    public List<Summary> list(Repository repository, List<String> patterns, boolean mayBeMissing) throws IOException {
+        Archive archive = parts.archive(repository);
+        return archive
+                .each(matching(repository, patterns, mayBeMissing), snapshot -> describe(archive, snapshot))
+                .stream()
+                .flatMap(Optional::stream)
+                .sorted(Comparator.comparingLong(Summary::startMillis))
+                .toList();
+    }
+
+    private List<SnapshotName> matching(Repository repository, List<String> patterns, boolean mayBeMissing)
+            throws IOException {
+        List<SnapshotName> all = parts.archive(repository).list();
+        for (String pattern : patterns) {
+            if (!mayBeMissing
+                    && !pattern.contains("*")
+                    && all.stream().noneMatch(snapshot -> snapshot.name().equals(pattern))) {
+                throw missing(repository, pattern);
+            }
+        }
+        return all.stream()
+                .filter(snapshot -> patterns.stream().anyMatch(pattern -> Glob.matches(pattern, snapshot.name())))
+                .toList();
+    }
+
+    private static CutlineException missing(Repository repository, String name) {
+        return ErrorCode.SNAPSHOT_NOT_FOUND.error(repository, " has no snapshot [", name, "]");
+    }
+
+    /** Empty if it has been deleted meanwhile. */
+    private Optional<Summary> describe(Archive archive, SnapshotName snapshot) throws IOException {
+        try {
+            Optional<Ended> ended = archive.ended(snapshot);
+            Optional<Begun> begun = archive.begun(snapshot);
+            if (begun.isPresent() && ended.isEmpty()) {
+                Summary unfinished = askMaker(snapshot, begun.get());
+                // Its maker may have finished just before it was asked.
+                ended = archive.ended(snapshot);
+                if (ended.isEmpty()) {
+                    return Optional.of(unfinished);
+                }
+            }
+            return begun.isEmpty() ? Optional.empty() : Optional.of(Summary.ended(snapshot, begun.get(), ended.get()));
+        } catch (Damaged e) {
+            return Optional.of(new Summary(
+                    snapshot, Optional.empty(), Optional.empty(), Summary.State.FAILED, e.getMessage(), Tally.NONE));
+        }
+    }
+
+    private Summary askMaker(SnapshotName snapshot, Begun begun) {
+        if (!parts.node().clusterId().equals(Optional.of(begun.cluster()))) {
+            return Summary.unfinished(
+                    snapshot,
+                    begun,
+                    Summary.State.IN_PROGRESS,
+                    "another cluster began it. If that is gone, it will never end",
+                    Tally.NONE);
+        }
+        Optional<Tally> tally = parts.state().isUp(begun.maker())
+                ? parts.transport()
+                        .call(begun.maker(), PROGRESS, snapshot.id(), PROGRESS_TIMEOUT)
+                        .thenApply(Progress::tally)
+                        .exceptionally(_ -> Optional.of(Tally.NONE))
+                        .join()
+                : Optional.empty();
+        return tally.map(so -> Summary.unfinished(snapshot, begun, Summary.State.IN_PROGRESS, "", so))
+                .orElse(Summary.unfinished(
+                        snapshot,
+                        begun,
+                        Summary.State.FAILED,
+                        "node " + begun.maker() + ", which was making it, went down or lost the repository",
+                        Tally.NONE));
+    }
+
+    /** One that is being made is given up. */
+    public void delete(Repository repository, List<String> patterns) throws IOException {
+        requireWritable(repository);
+        Archive archive = parts.archive(repository);
+        List<SnapshotName> doomed = matching(repository, patterns, false);
+        Set<UUID> ids = doomed.stream().map(SnapshotName::id).collect(Collectors.toSet());
+        Restoring.requireNone(parts.currentState(), restoring -> ids.contains(restoring.snapshotId()));
+        for (SnapshotName snapshot : doomed) {
+            archive.delete(snapshot);
+        }
+        try {
+            archive.sweep();
+        } catch (IOException e) {
+            throw new IOException("the deletion stands, but its files are left: " + Parts.reasonOf(e), e);
+        }
+    }
+
+    /** As {@link Archive#sweep}. */
+    public LongSummaryStatistics cleanUp(Repository repository) throws IOException {
+        requireWritable(repository);
+        return parts.archive(repository).sweep();
+    }
+
+    /** Returns once the indices exist. */
+    public Restore restore(Repository repository, String name, Restore.Request request) throws IOException {
+        Summary snapshot = list(repository, List.of(name), false).stream()
+                .filter(each -> each.name().name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> missing(repository, name));
+        if (snapshot.state() == Summary.State.IN_PROGRESS) {
+            throw ErrorCode.SNAPSHOT_IN_USE.error(snapshot.name(), " is still being made");
+        } else if (snapshot.state() == Summary.State.FAILED) {
+            throw ErrorCode.RESTORE_FAILED.error(
+                    snapshot.name(), " has failed, and cannot be restored: ", snapshot.reason());
+        }
+        Restore restore = new Restore(parts, request);
+        try {
+            restore.start(repository, snapshot);
+        } catch (Damaged e) {
+            throw ErrorCode.RESTORE_FAILED.error(snapshot.name(), " is damaged: ", e.getMessage());
+        }
+        return restore;
+    }
+
+    private static void requireWritable(Repository repository) {
+        if (new RepositorySettings(repository).isReadOnly()) {
+            throw ErrorCode.BAD_REQUEST.error(repository, " is read-only");
+        }
+    }
+
+    /** What a client is told. */
+    public static CutlineException failureOf(String repository, IOException cause) {
+        return ErrorCode.REPOSITORY_FAILED.error("repository [", repository, "]: ", Parts.reasonOf(cause));
+    }
+}

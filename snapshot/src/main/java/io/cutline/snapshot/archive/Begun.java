@@ -1,0 +1,26 @@
+package io.cutline.snapshot.archive;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What is known of a snapshot from its start.
+ *
+ * @param maker the node that holds its cut
+ * @param metadata a JSON object of the user's, or nothing
+ */
+public record Begun(
+        UUID cluster,
+        String maker,
+        long startMillis,
+        long cutId,
+        List<Index> indices,
+        boolean withGlobalState,
+        String metadata) {
+    /** @param seqNos the cut's, for each shard */
+    public record Index(String name, UUID uuid, long[] seqNos) {}
+
+    public int shards() {
+        return indices.stream().mapToInt(index -> index.seqNos().length).sum();
+    }
+}

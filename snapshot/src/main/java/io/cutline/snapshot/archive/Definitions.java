@@ -1,0 +1,7 @@
+package io.cutline.snapshot.archive;
+
+import io.cutline.net.state.IndexTemplate;
+import java.util.List;
+
+/** What a snapshot holds of the metadata, beside its indices. */
+public record Definitions(List<IndexTemplate> templates) {}

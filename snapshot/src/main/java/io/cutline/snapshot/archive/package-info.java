@@ -1,0 +1,13 @@
+/**
+ * What a repository holds, and how any number of nodes change it at once, with no lock and no clock.
+ *
+ * <pre>
+ * snapshots/NAME.ID   written first. The snapshot exists while this does
+ * data/ID/SUM         the pieces of files that it sent, and its manifests
+ * data/ID/ended       written last. Without it the snapshot is never restored
+ * </pre>
+ *
+ * <p>A snapshot writes only under its own id, and borrows only from those that still exist once it has said so. A piece that nobody needs is
+ * therefore never needed again, and deleting it is harmless however late that comes.
+ */
+package io.cutline.snapshot.archive;

@@ -1,0 +1,147 @@
+package io.cutline.snapshot.store;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
+import io.cutline.net.state.Repository;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.apache.lucene.util.IOFunction;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/** The keys of one bucket that have a prefix. Nothing is left to the SDK's defaults that could make it call any host but the endpoint. */
+final class S3Store implements BlobStore {
+    /** For all clients, which then hold nothing that must be closed. */
+    private static final Supplier<SdkHttpClient> HTTP = Suppliers.memoize(() ->
+            Apache5HttpClient.builder().connectionTimeout(Duration.ofSeconds(5)).build());
+
+    private static final Duration ATTEMPT_LIMIT = Duration.ofSeconds(60);
+
+    private final S3Client client;
+    private final String bucket;
+    private final String prefix;
+    private final List<String> secrets;
+
+    S3Store(RepositorySettings settings) {
+        bucket = settings.required("bucket");
+        prefix = settings.text("base_path")
+                .map(CharMatcher.is('/')::trimFrom)
+                .filter(path -> !path.isEmpty())
+                .map(path -> path + "/")
+                .orElse("");
+        secrets = Repository.SECRETS.stream()
+                .flatMap(name -> settings.text(name).stream())
+                .toList();
+        Optional<URI> endpoint = settings.endpoint();
+        S3ClientBuilder builder = S3Client.builder()
+                .httpClient(HTTP.get())
+                .defaultsMode(DefaultsMode.STANDARD)
+                .region(Region.of(settings.text("region").orElse("us-east-1")))
+                .credentialsProvider(credentialsIn(settings))
+                .forcePathStyle(settings.flag("path_style_access", endpoint.isPresent()))
+                // Pieces have sums of their own, and many servers know nothing of the SDK's.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+                .overrideConfiguration(sdk ->
+                        sdk.defaultProfileFile(ProfileFile.aggregator().build()).apiCallAttemptTimeout(ATTEMPT_LIMIT));
+        endpoint.ifPresent(builder::endpointOverride);
+        client = builder.build();
+    }
+
+    private static AwsCredentialsProvider credentialsIn(RepositorySettings settings) {
+        if (Repository.SECRETS.stream().allMatch(name -> settings.text(name).isEmpty())) {
+            return EnvironmentVariableCredentialsProvider.create();
+        }
+        String key = settings.required("access_key");
+        String secret = settings.required("secret_key");
+        return StaticCredentialsProvider.create(settings.text("session_token")
+                .<AwsCredentials>map(token -> AwsSessionCredentials.create(key, secret, token))
+                .orElseGet(() -> AwsBasicCredentials.create(key, secret)));
+    }
+
+    @Override
+    public void write(String key, byte[] bytes, int length) throws IOException {
+        RequestBody body = RequestBody.fromContentProvider(
+                () -> new ByteArrayInputStream(bytes, 0, length), length, "application/octet-stream");
+        call(() -> client.putObject(put -> put.bucket(bucket).key(prefix + key), body));
+    }
+
+    @Override
+    public <T> Optional<T> read(String key, IOFunction<InputStream, T> reader) throws IOException {
+        return call(() -> {
+            try {
+                return Optional.of(client.getObject(
+                        get -> get.bucket(bucket).key(prefix + key), (_, body) -> readOrRetry(body, reader)));
+            } catch (NoSuchKeyException _) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    private static <T> T readOrRetry(InputStream body, IOFunction<InputStream, T> reader) {
+        try {
+            return reader.apply(body);
+        } catch (IOException e) {
+            throw RetryableException.create(e.toString(), e);
+        }
+    }
+
+    @Override
+    public Map<String, Long> list(String folder) throws IOException {
+        return call(() -> {
+            Map<String, Long> sizes = new TreeMap<>();
+            client.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + folder + "/"))
+                    .contents()
+                    .forEach(blob -> sizes.put(blob.key().substring(prefix.length()), blob.size()));
+            return sizes;
+        });
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        call(() -> client.deleteObject(delete -> delete.bucket(bucket).key(prefix + key)));
+    }
+
+    @Override
+    public int callsAtOnce() {
+        return 16;
+    }
+
+    /** A server's words may quote the request, so the failure is passed on without its secrets, and without its cause. */
+    private <T> T call(Supplier<T> request) throws IOException {
+        try {
+            return request.get();
+        } catch (RuntimeException e) {
+            String message = String.valueOf(e.getMessage());
+            for (String secret : secrets) {
+                message = message.replace(secret, "***");
+            }
+            throw new IOException("bucket [" + bucket + "]: " + message);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package io.cutline.snapshot.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Mapping;
+import io.cutline.net.state.IndexSettings;
+import io.cutline.snapshot.store.MemoryStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Nodes make, delete and sweep at once. Any may be held up at any step, for however long, or lose power there. After each step, every snapshot that
+ * is listed as a success must be whole.
+ */
+class ArchiveSimulationTest {
+    private static final UUID INDEX = new UUID(1, 1);
+    private static final Begun BEGUN =
+            new Begun(INDEX, "n0", 0, 1, List.of(new Begun.Index("orders", INDEX, new long[1])), false, "");
+    private static final int NODES = 4;
+    private static final int JOBS = 6;
+
+    private final NavigableMap<String, byte[]> blobs = new TreeMap<>();
+    private final Archive observer = new Archive(new MemoryStore(blobs, () -> {}));
+    private final Semaphore yielded = new Semaphore(0);
+    private SplittableRandom random;
+    private long clock;
+    private int borrowed;
+
+    /** Runs only while the test's thread waits for it. */
+    private final class Node {
+        final Semaphore turn = new Semaphore(0);
+        final Archive archive = new Archive(new MemoryStore(blobs, this::step));
+        final CompletableFuture<Void> done = new CompletableFuture<>();
+        int stepsLeft;
+        int seenBlobs;
+
+        void work() {
+            turn.acquireUninterruptibly();
+            try {
+                for (int job = 0; job < JOBS; job++) {
+                    runJob();
+                }
+                done.complete(null);
+            } catch (RuntimeException | AssertionError e) {
+                done.completeExceptionally(e);
+            }
+            yielded.release();
+        }
+
+        private void runJob() {
+            try {
+                if (random.nextBoolean()) {
+                    make();
+                } else {
+                    delete();
+                }
+            } catch (IOException | CutlineException e) {
+                assertThat(e).hasMessageFindingMatch("power|same name|too fast");
+            }
+        }
+
+        private void make() throws IOException {
+            SnapshotName snapshot =
+                    new SnapshotName("s" + random.nextInt(8), new UUID(random.nextLong(), random.nextLong()));
+            List<Manifest.File> files = new ArrayList<>();
+            archive.begin(snapshot, BEGUN, true)
+                    .values()
+                    .forEach(base -> base.files().limit(1).forEach(files::add));
+            borrowed += files.size();
+            files.add(new Manifest.File("_0.cfs", 1, "", List.of(archive.put(snapshot.id(), new byte[1], 1))));
+            Manifest manifest = new Manifest(
+                    IndexSettings.DEFAULT, Mapping.EMPTY, Map.of(), List.of(new Manifest.Shard(0, "n0", files)));
+            Piece piece = archive.putRecord(Manifest.class, snapshot.id(), manifest);
+            archive.end(
+                    snapshot, new Ended(clock++, Optional.empty(), Tally.NONE, Map.of(INDEX, piece), Optional.empty()));
+        }
+
+        private void delete() throws IOException {
+            List<SnapshotName> all = archive.list();
+            if (!all.isEmpty() && random.nextInt(3) > 0) {
+                archive.delete(all.get(random.nextInt(all.size())));
+            }
+            archive.sweep();
+        }
+
+        private void step() throws IOException {
+            if (seenBlobs != blobs.size()) {
+                var _ = neededKeys();
+            }
+            if (--stepsLeft <= 0) {
+                yielded.release();
+                turn.acquireUninterruptibly();
+            }
+            seenBlobs = blobs.size();
+            if (random.nextInt(200) == 0) {
+                throw new IOException("the power is lost");
+            }
+        }
+    }
+
+    @Test
+    void noDeletionAndNoLossOfPowerHarmsASnapshot() throws IOException {
+        int seeds = Integer.getInteger("cutline.seeds", 1500);
+        for (int seed = 0; seed < seeds; seed++) {
+            random = new SplittableRandom(seed);
+            blobs.clear();
+            List<Node> nodes = Stream.generate(Node::new).limit(NODES).collect(Collectors.toCollection(ArrayList::new));
+            nodes.forEach(node -> Thread.startVirtualThread(node::work));
+            while (!nodes.isEmpty()) {
+                Node node = nodes.get(random.nextInt(nodes.size()));
+                node.stepsLeft = random.nextInt(1 << random.nextInt(7));
+                node.turn.release();
+                yielded.acquireUninterruptibly();
+                if (node.done.isDone()) {
+                    assertThat(node.done).as("seed %d", seed).isCompleted();
+                    nodes.remove(node);
+                }
+            }
+            assertNothingLeaks(seed);
+        }
+        assertThat(borrowed).isGreaterThan(seeds);
+    }
+
+    private void assertNothingLeaks(int seed) throws IOException {
+        for (SnapshotName snapshot : observer.list()) {
+            if (observer.ended(snapshot).isEmpty()) {
+                observer.delete(snapshot);
+            }
+        }
+        observer.sweep();
+        assertThat(blobs.keySet()).as("seed %d", seed).isEqualTo(neededKeys());
+    }
+
+    /** Those of the successes, all of which must be there. */
+    private Set<String> neededKeys() throws IOException {
+        Set<String> keys = new TreeSet<>();
+        Set<String> names = new HashSet<>();
+        for (SnapshotName snapshot : observer.list()) {
+            Optional<Ended> ended = observer.ended(snapshot);
+            if (ended.isPresent()) {
+                Piece piece = ended.get().manifests().get(INDEX);
+                Manifest manifest = observer.manifest(piece);
+                observer.requireWhole(List.of(manifest));
+                assertThat(names.add(snapshot.name()))
+                        .as("a name stands for one success")
+                        .isTrue();
+                keys.addAll(List.of(snapshot.key(), Archive.folderOf(snapshot.id()) + Archive.ENDED, piece.key()));
+                manifest.files()
+                        .forEach(file -> keys.add(file.pieces().getFirst().key()));
+            }
+        }
+        return keys;
+    }
+}
