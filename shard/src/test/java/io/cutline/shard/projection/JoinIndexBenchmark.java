@@ -145,6 +145,7 @@ final class JoinIndexBenchmark {
     private Demand demand;
     private Slabs slabs;
     private List<ShardReader> cut = readers();
+    private List<List<ShardReader>> tasks;
     private int writes;
 
     public static void main(String[] arguments) throws IOException {
@@ -175,6 +176,7 @@ final class JoinIndexBenchmark {
         timed("making orders, and building the slabs", this::build);
         IntStream.range(0, MadeUpData.ORDER_WRITES).forEach(_ -> write());
         cut = readers();
+        tasks = List.of(cut);
         BitSet isWritten = new BitSet();
         written.keySet().forEach(isWritten::set);
         long[] digests = timed(
@@ -213,6 +215,13 @@ final class JoinIndexBenchmark {
                 demand.keeper.projection().orElseThrow().heapBytes() >> 20);
         measure("as a node has it", requests);
         measureNewest(requests);
+        List<ShardReader> all = cut;
+        tasks = List.of(all.subList(0, SHARDS / 3), all.subList(SHARDS / 3, SHARDS));
+        measure("as two tasks, for a third of the shards and for the rest", requests);
+        tasks = List.of(all);
+        if (Boolean.getBoolean("brief")) {
+            return;
+        }
 
         mix(100, requests, () -> {});
         mix(150, requests, () -> {});
@@ -226,10 +235,10 @@ final class JoinIndexBenchmark {
         return shards.stream().map(shard -> shard.reader(shard.seqNo.get())).toList();
     }
 
-    private Optional<Morsels> open(ScanSpec spec, List<IndexJoin> joins) {
+    private Optional<Morsels> open(ScanSpec spec, List<IndexJoin> joins, List<ShardReader> readers) {
         return new IndexedJoins(projections, workshop.cache(), (_, _) -> {})
                 .scanner(INDEX, spec, joins, _ -> {})
-                .open(cut, 0, joins.getFirst().size(), _ -> {});
+                .open(readers, 0, joins.getFirst().size(), _ -> {});
     }
 
     private <T> CompletableFuture<List<Optional<T>>> answer(
@@ -253,7 +262,7 @@ final class JoinIndexBenchmark {
             }
         });
         IntStream.range(0, joins.size())
-                .forEach(i -> open(MadeUpJoins.ALL.get(i).spec(), joins.get(i)));
+                .forEach(i -> open(MadeUpJoins.ALL.get(i).spec(), joins.get(i), cut));
         demand = projections.joinIndicesOf(INDEX).getFirst();
         List<IndexJoin> both =
                 joins.stream().filter(some -> some.size() > 1).findFirst().orElseThrow();
@@ -359,13 +368,15 @@ final class JoinIndexBenchmark {
     /** On as many threads as the caller's task can have. */
     private void answer(Request request) {
         LongAdder digest = new LongAdder();
-        try (Morsels morsels = open(request.query().spec(), request.joins()).orElseThrow()) {
-            CpuScheduler.forEach(
+        for (List<ShardReader> readers : tasks) {
+            try (Morsels morsels = open(request.query().spec(), request.joins(), readers).orElseThrow()) {
+                CpuScheduler.forEach(
                     morsels.count(),
                     morsel -> morsels.scan(morsel, Optional.empty(), batch -> {
                         digest.add(digestOf(batch));
                         return true;
                     }));
+            }
         }
         if (digest.sum() != request.digest()) {
             throw new AssertionError("a wrong answer to " + request.query());
@@ -449,7 +460,7 @@ final class JoinIndexBenchmark {
                 return newest.size() < 100 ? null : newest.top();
             }
         };
-        try (Morsels morsels = open(spec, joins).orElseThrow()) {
+        try (Morsels morsels = open(spec, joins, cut).orElseThrow()) {
             IntStream.range(0, morsels.count()).forEach(morsel -> morsels.scan(morsel, sort, sink));
         }
         return sink.bound();

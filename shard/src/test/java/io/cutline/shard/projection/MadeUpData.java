@@ -20,8 +20,8 @@ final class MadeUpData {
     static final int SUPPLIERS = 60_000_000 / SCALE;
     static final int BUYERS = 20_000_000 / SCALE;
 
-    /** Ten minutes of the node's share. */
-    static final int ORDER_WRITES = 19_000 * 600 / 14 / SCALE;
+    /** Some minutes of the node's share. */
+    static final int ORDER_WRITES = Integer.getInteger("unmerged", 10) * (19_000 * 60 / 14) / SCALE;
 
     static final int NONE = MadeUpOrigin.NONE;
     static final int COUNTRY = 0;
