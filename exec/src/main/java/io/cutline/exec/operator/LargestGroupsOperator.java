@@ -74,6 +74,11 @@ public final class LargestGroupsOperator extends Operator {
                 : sum;
     }
 
+    /** A place whose own sum is no more than this need not be given to it at all. */
+    public double negligible() {
+        return step.placesInRange() == Integer.MAX_VALUE ? threshold() / shared.most() : Double.NEGATIVE_INFINITY;
+    }
+
     /** No group that is left out has more. */
     private double threshold() {
         return largest.size() > step.keep() ? largest.element() : 0;

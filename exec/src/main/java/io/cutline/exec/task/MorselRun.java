@@ -3,6 +3,8 @@ package io.cutline.exec.task;
 import com.google.common.collect.Iterables;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Type;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.LargestGroupsOperator;
@@ -10,19 +12,27 @@ import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.SharedKeys;
 import io.cutline.exec.operator.Sink;
 import io.cutline.plan.physical.Step;
+import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Morsels;
+import io.cutline.shard.join.Totaller;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Takes the morsels of one range through a fragment's steps. It starts on one thread, and spreads over the idle cores if it turns
- * out to be long. Each thread has operators of its own, and takes the next morsel that is left.
+ * out to be long. Each thread has operators of its own, and takes the next morsel that is left. Where the steps only
+ * total the rows, or ask which places have any, the join index does that itself.
  */
 final class MorselRun {
     private static final long ALONE_NANOS = Duration.ofMillis(1).toNanos();
@@ -37,10 +47,16 @@ final class MorselRun {
     /** Present if the fragment ends in bounds on sums. Those are tightest if one operator sees the sums of all morsels. */
     private final Optional<LargestGroupsOperator> largest;
 
+    /** Null if the steps are no such thing, and once the join index has given up on it. */
+    private volatile ScanAggregate totals;
+
+    /** Null unless the steps ask only which places have rows. */
+    private final AtomicLongArray matched;
+
     private final AtomicInteger next = new AtomicInteger();
     private final LongAdder visited = new LongAdder();
     /** Those that no thread is using. */
-    private final Queue<Feed> feeds = new ConcurrentLinkedQueue<>();
+    private final Queue<Lane> lanes = new ConcurrentLinkedQueue<>();
 
     private volatile boolean overflowed;
     private volatile boolean wanted = true;
@@ -59,10 +75,20 @@ final class MorselRun {
             steps = all.subList(0, at);
             Sink rest = context.open(all.subList(at + 1, all.size()), output);
             largest = Optional.of(new LargestGroupsOperator(groups, new SharedKeys(morsels.repeats()), context, rest));
+            totals = ScanAggregate.of(steps, groups.sums()).orElse(null);
         } else {
             steps = all;
             largest = Optional.empty();
+            totals = fragment.endsInAggregate()
+                    ? ScanAggregate.of(all.subList(0, all.size() - 1), (Step.Aggregate) all.getLast())
+                            .orElse(null)
+                    : null;
         }
+        matched = all.equals(List.of(new Step.DistinctPlaces(0, true)))
+                        && fragment.fragment().numbers().orElse(null) instanceof ByNumbers.Join join
+                        && join.joins().getFirst().match() == IndexJoin.Match.MEMBER_ONCE
+                ? new AtomicLongArray(Math.ceilDiv(join.joins().getFirst().size(), Long.SIZE))
+                : null;
     }
 
     void scanOn(int cores) {
@@ -72,41 +98,90 @@ final class MorselRun {
     }
 
     private void scanWhile(BooleanSupplier goOn) {
-        Feed feed = feeds.poll();
-        for (int morsel; goOn.getAsBoolean() && (morsel = next.getAndIncrement()) < morsels.count(); ) {
-            feed = feed == null ? newFeed() : feed;
-            if (!scan(morsel, feed)) {
-                next.set(morsels.count());
-            } else if (largest.isPresent()) {
-                addSums(feed.finish());
-                feed.release();
-                feed = null;
-            }
-        }
-        if (feed != null) {
-            feeds.add(feed);
-        }
-    }
-
-    /** Says whether to go on. */
-    private boolean scan(int morsel, Feed feed) {
+        Lane lane = Objects.requireNonNullElseGet(lanes.poll(), Lane::new);
         try {
-            visited.add(morsels.scan(morsel, fragment.firstSortKey(), feed));
+            for (int morsel; goOn.getAsBoolean() && (morsel = next.getAndIncrement()) < morsels.count(); ) {
+                lane.take(morsel);
+                if (overflowed || !wanted) {
+                    next.set(morsels.count());
+                }
+            }
         } catch (RuntimeException | Error e) {
             next.set(morsels.count());
             throw e;
         }
-        feed.endScan();
+        lanes.add(lane);
+    }
+
+    /** What one thread at a time works with. Each part is null until it is needed. */
+    private final class Lane {
+        private final Memory held = reading.part();
+        private Totaller totaller;
+        private Feed states;
+        private Feed rows;
+
+        void take(int morsel) {
+            context.checkpoint().run();
+            ScanAggregate aggregate = totals;
+            if (matched != null) {
+                visited.add(morsels.mark(morsel, matched, context.account(held)));
+                held.set(0);
+            } else if (aggregate == null || !total(morsel, aggregate)) {
+                scan(morsel);
+            }
+        }
+
+        /** False if the join index cannot. */
+        private boolean total(int morsel, ScanAggregate aggregate) {
+            if (totaller == null) {
+                totaller = morsels.totaller(aggregate.request(), context.account(held))
+                        .orElse(null);
+            }
+            double above = aggregate.ranksByFirstCall() ? negligibleSum() : Double.NEGATIVE_INFINITY;
+            Batch found = totaller == null
+                    ? null
+                    : totaller.total(morsel, above).map(aggregate::states).orElse(null);
+            if (found == null) {
+                totals = null;
+            } else if (largest.isPresent()) {
+                addSums(List.of(found));
+            } else {
+                states = states != null
+                        ? states
+                        : newFeed(List.of(aggregate.step().fromStates()));
+                context.emit(found, states::accept);
+                noteEnd(states);
+            }
+            return found != null;
+        }
+
+        private void scan(int morsel) {
+            rows = rows != null ? rows : newFeed(steps);
+            visited.add(morsels.scan(morsel, fragment.firstSortKey(), rows));
+            rows.endScan();
+            noteEnd(rows);
+            if (largest.isPresent()) {
+                addSums(rows.finish());
+                rows.release();
+                rows = null;
+            }
+        }
+
+        Stream<Feed> feeds() {
+            return Stream.of(states, rows).filter(Objects::nonNull);
+        }
+    }
+
+    private void noteEnd(Feed feed) {
         if (feed.isFull()) {
             overflowed = true;
         } else if (!feed.wanted) {
             wanted = false;
         }
-        return wanted && !overflowed;
     }
 
     /** The places of one key must be in one range for its bound to hold, so the sums of a morsel never count as too many. */
-    private Feed newFeed() {
+    private Feed newFeed(List<Step> first) {
         Context own = context.part();
         long mostBytes = largest.isPresent() ? Long.MAX_VALUE : pageBytes;
         return new Feed(
@@ -115,7 +190,11 @@ final class MorselRun {
                 reading.part(),
                 mostBytes,
                 out -> own.open(
-                        steps, largest.map(bounds -> bounds.openSums(own, out)).orElse(out)));
+                        first, largest.map(bounds -> bounds.openSums(own, out)).orElse(out)));
+    }
+
+    private synchronized double negligibleSum() {
+        return largest.map(LargestGroupsOperator::negligible).orElse(Double.NEGATIVE_INFINITY);
     }
 
     private synchronized void addSums(List<Batch> sums) {
@@ -123,7 +202,10 @@ final class MorselRun {
     }
 
     long visited() {
-        return visited.sum();
+        return visited.sum()
+                + lanes.stream()
+                        .mapToLong(lane -> lane.totaller == null ? 0 : lane.totaller.visited())
+                        .sum();
     }
 
     boolean overflowed() {
@@ -137,6 +219,10 @@ final class MorselRun {
 
     /** The result, unless it has overflowed. The threads' results are merged, so that less travels. */
     List<Batch> finish() {
+        if (matched != null) {
+            return List.of(matchedWords());
+        }
+        List<Feed> feeds = lanes.stream().flatMap(Lane::feeds).toList();
         Sink merge = largest.map(Sink.class::cast)
                 .orElseGet(() ->
                         context.open(feeds.size() > 1 ? fragment.fragment().merge() : List.of(), output));
@@ -149,5 +235,16 @@ final class MorselRun {
         }
         merge.finish();
         return output.batches();
+    }
+
+    /** As {@link Step.DistinctPlaces} gives them. */
+    private Batch matchedWords() {
+        long[] words = LongStream.range(0, matched.length())
+                .filter(word -> matched.get((int) word) != 0)
+                .toArray();
+        long[] bits = Arrays.stream(words).map(word -> matched.get((int) word)).toArray();
+        return new Batch(
+                words.length,
+                List.of(new LongVector(Type.INTEGER, words, null), new LongVector(Type.BIGINT, bits, null)));
     }
 }

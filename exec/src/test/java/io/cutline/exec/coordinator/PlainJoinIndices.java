@@ -18,6 +18,7 @@ import io.cutline.shard.join.JoinScanner;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.NumberSource;
 import io.cutline.shard.join.Origin;
+import io.cutline.shard.join.Totaller;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -201,6 +203,70 @@ final class PlainJoinIndices implements JoinIndices {
                 }
             }
             return morsels.get(morsel).size();
+        }
+
+        @Override
+        public long mark(int morsel, AtomicLongArray places, MemoryAccount memory) {
+            for (List<Object> row : morsels.get(morsel)) {
+                long place = (Long) row.get(joins.getFirst().column());
+                places.getAndUpdate((int) (place / Long.SIZE), word -> word | 1L << place);
+            }
+            return morsels.get(morsel).size();
+        }
+
+        /** It gives up on the last morsel, so that totals and rows must be merged. */
+        @Override
+        public Optional<Totaller> totaller(Totaller.Request request, MemoryAccount memory) {
+            boolean byTag = request.groupBy().stream()
+                    .allMatch(at -> joins.stream()
+                            .anyMatch(join -> join.column() == spec.output().get(at)));
+            return Optional.<Totaller>of(new Totaller() {
+                        @Override
+                        public Optional<Batch> total(int morsel, double above) {
+                            try {
+                                return morsel == MORSELS - 1
+                                        ? Optional.empty()
+                                        : Optional.of(totals(morsels.get(morsel), request, above));
+                            } catch (ArithmeticException _) {
+                                return Optional.empty();
+                            }
+                        }
+
+                        @Override
+                        public long visited() {
+                            return 0;
+                        }
+                    })
+                    .filter(_ -> byTag);
+        }
+
+        private Batch totals(List<List<Object>> rows, Totaller.Request request, double above) {
+            int width = 1 + 2 * request.summed().size();
+            Map<Object, long[]> groups = new HashMap<>();
+            for (List<Object> row : rows) {
+                List<Object> output = Lists.map(spec.output(), row::get);
+                Object tag = request.groupBy().isPresent()
+                        ? output.get(request.groupBy().getAsInt())
+                        : null;
+                long[] totals = groups.computeIfAbsent(tag, _ -> new long[width]);
+                totals[0]++;
+                for (int i = 0; i < request.summed().size(); i++) {
+                    if (output.get(request.summed().get(i)) instanceof Long value) {
+                        totals[1 + 2 * i]++;
+                        totals[2 + 2 * i] = Math.addExact(totals[2 + 2 * i], value);
+                    }
+                }
+            }
+            groups.values()
+                    .removeIf(totals ->
+                            width == 1 ? (double) totals[0] <= above : totals[1] > 0 && (double) totals[2] <= above);
+            List<Vector> columns = new ArrayList<>();
+            request.groupBy().ifPresent(_ -> columns.add(Vector.of(Type.INTEGER, new ArrayList<>(groups.keySet()))));
+            IntStream.range(0, width)
+                    .forEach(i -> columns.add(Vector.of(
+                            Type.BIGINT,
+                            groups.values().stream().map(totals -> totals[i]).toList())));
+            return new Batch(groups.size(), columns);
         }
 
         private Type typeOf(int column) {

@@ -11,6 +11,7 @@ import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.operator.Context;
 import io.cutline.plan.physical.Step;
@@ -20,6 +21,7 @@ import io.cutline.shard.join.Morsels;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +66,11 @@ class MorselRunTest {
                     .toArray();
             sink.accept(new Batch(places.length, List.of(new LongVector(Type.INTEGER, places, null))));
             return places.length;
+        }
+
+        @Override
+        public long mark(int morsel, AtomicLongArray places, MemoryAccount memory) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

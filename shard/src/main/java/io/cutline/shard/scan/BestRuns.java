@@ -19,6 +19,7 @@ final class BestRuns extends IntroSelector {
     private final SharedField field;
     private final Ranking ranking;
     private final SlabOutput output;
+    private final SlabScan.Matches joined;
     private final Scanner.Rows sink;
     private final List<SlabRows> sources = new ArrayList<>();
     private final int[] someRows = new int[Scan.RUN_ROWS];
@@ -38,11 +39,12 @@ final class BestRuns extends IntroSelector {
     private int size;
     private long pivot;
 
-    BestRuns(SharedField field, Ranking ranking, SlabOutput output, Scanner.Rows sink) {
+    BestRuns(SharedField field, Ranking ranking, FurtherJoins further, SlabOutput output, Scanner.Rows sink) {
         this.field = field;
         this.ranking = ranking;
         this.output = output;
         this.sink = sink;
+        joined = further.into(output::add);
         bound = ranking.ofBound(sink.bound());
     }
 
@@ -134,7 +136,7 @@ final class BestRuns extends IntroSelector {
                 someRows[count] = matches[3 * running[next] + 1];
                 someHandles[count++] = matches[3 * running[next] + 2];
             }
-            if (!output.add(sources.get(source), someRows, someHandles, count)) {
+            if (!joined.accept(sources.get(source), someRows, someHandles, count)) {
                 return false;
             }
         }

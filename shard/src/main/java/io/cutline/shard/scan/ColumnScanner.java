@@ -61,7 +61,7 @@ public final class ColumnScanner implements Scanner {
             SlabScan scan =
                     projected == null ? null : keyed.open(projected, sink).orElse(null);
             if (scan != null) {
-                rest = scan.run(SlabScan.Work.of(projected), sort) ? projected.others() : List.of();
+                rest = scan.run(SlabScan.Work.of(projected), sort, sink) ? projected.others() : List.of();
                 visited = scan.visited();
             }
         }

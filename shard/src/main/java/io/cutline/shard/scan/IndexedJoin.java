@@ -5,7 +5,6 @@ import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.Reservation;
 import io.cutline.shard.ScanSpec;
-import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.SharedField;
@@ -147,15 +146,16 @@ final class IndexedJoin implements JoinScanner {
         try {
             List<Condition> untestable = new ArrayList<>(byParts);
             untestable.addAll(query.untestable(projected));
-            List<SlabOutput.Further> further = projected.others().isEmpty() ? further(projected, learnt, charge) : null;
+            List<FurtherJoins.Further> further =
+                    projected.others().isEmpty() ? further(projected, learnt, charge) : null;
             CodeSet names = further == null || untestable.isEmpty()
                     ? null
                     : passing(untestable, readers, projected, memory, charge);
             if (further != null && (untestable.isEmpty() || names != null)) {
-                BiFunction<Optional<SortKey>, Scanner.Rows, SlabScan> scans = (sort, sink) -> {
+                BiFunction<Optional<SortKey>, MemoryAccount, SlabScan> scans = (sort, reading) -> {
                     sort.ifPresent(key -> projections.noteSort(
                             learnt.getFirst().learner(), query.fields().apply(key.column())));
-                    return new SlabScan(query, projected, names, further, sink);
+                    return new SlabScan(query, projected, names, further, reading);
                 };
                 opened = Optional.of(new SlabMorsels(projected, query, scans, driving, numbers, from, reservation));
             }
@@ -168,9 +168,9 @@ final class IndexedJoin implements JoinScanner {
     }
 
     /** Null if the projection does not hold some join's key by the ids that were learnt. */
-    private List<SlabOutput.Further> further(
+    private List<FurtherJoins.Further> further(
             ProjectedRows projected, List<Projections.Learnt> learnt, LongConsumer charge) {
-        List<SlabOutput.Further> further = new ArrayList<>();
+        List<FurtherJoins.Further> further = new ArrayList<>();
         for (int i = 1; i < joins.size(); i++) {
             IndexJoin join = joins.get(i);
             Link link = learnt.get(i).learner().link();
@@ -188,7 +188,7 @@ final class IndexedJoin implements JoinScanner {
                         link, once ? members.firstsFrom(0) : members, join.givesPlaces(), this::chargeKept);
                 tables.set(i, table);
             }
-            further.add(new SlabOutput.Further(table, join.match() == IndexJoin.Match.KEEP_UNMATCHED));
+            further.add(new FurtherJoins.Further(table, join.match() == IndexJoin.Match.KEEP_UNMATCHED));
         }
         return further;
     }

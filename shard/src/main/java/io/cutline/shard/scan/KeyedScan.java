@@ -105,7 +105,7 @@ final class KeyedScan {
     /** Empty if the projection cannot test some condition. */
     Optional<SlabScan> open(ProjectedRows projected, Scanner.Rows sink) {
         return query.untestable(projected).isEmpty()
-                ? Optional.of(new SlabScan(query, projected, null, List.of(), sink))
+                ? Optional.of(new SlabScan(query, projected, null, List.of(), sink.memory()))
                 : Optional.empty();
     }
 }

@@ -3,19 +3,24 @@ package io.cutline.shard.scan;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.Reservation;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Morsels;
+import io.cutline.shard.join.Totaller;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.projection.ProjectedRows;
 import io.cutline.shard.slab.LearntNumbers;
+import io.cutline.shard.slab.Stored;
+import io.cutline.shard.slab.Tally;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
@@ -28,7 +33,7 @@ final class SlabMorsels implements Morsels {
 
     private final ProjectedRows projected;
     private final SlabQuery query;
-    private final BiFunction<Optional<SortKey>, Scanner.Rows, SlabScan> scans;
+    private final BiFunction<Optional<SortKey>, MemoryAccount, SlabScan> scans;
     private final IndexJoin join;
     private final List<LearntNumbers> numbers;
     private final int fromPlace;
@@ -39,7 +44,7 @@ final class SlabMorsels implements Morsels {
     SlabMorsels(
             ProjectedRows projected,
             SlabQuery query,
-            BiFunction<Optional<SortKey>, Scanner.Rows, SlabScan> scans,
+            BiFunction<Optional<SortKey>, MemoryAccount, SlabScan> scans,
             IndexJoin join,
             List<LearntNumbers> numbers,
             int fromPlace,
@@ -87,8 +92,36 @@ final class SlabMorsels implements Morsels {
     @Override
     public long scan(int morsel, Optional<SortKey> first, Scanner.Rows sink) {
         Optional<SortKey> sort = first.filter(this::isRanked);
-        SlabScan scan = scans.apply(sort, sink);
-        scan.run(morsels.get(morsel), sort);
+        SlabScan scan = scans.apply(sort, sink.memory());
+        scan.run(morsels.get(morsel), sort, sink);
+        return scan.visited();
+    }
+
+    @Override
+    public Optional<Totaller> totaller(Totaller.Request request, MemoryAccount memory) {
+        boolean groups = request.groupBy().isPresent();
+        int by = groups ? query.tags().get(request.groupBy().getAsInt()) : SlabTotaller.NO_JOIN;
+        if (query.oneRowEach()
+                || (groups && by < 0)
+                || request.summed().stream().anyMatch(column -> query.tags().get(column) != SlabQuery.STORED)) {
+            return Optional.empty();
+        }
+        List<Stored> summed = request.summed().stream()
+                .map(column -> projected.columns().get(query.output().get(column)))
+                .toList();
+        return Optional.of(new SlabTotaller(
+                scans.apply(Optional.empty(), memory),
+                morsels,
+                new Tally(summed, memory),
+                summed.size(),
+                by,
+                by == 0 && query.givesPlaces()));
+    }
+
+    @Override
+    public long mark(int morsel, AtomicLongArray places, MemoryAccount memory) {
+        SlabScan scan = scans.apply(Optional.empty(), memory);
+        morsels.get(morsel).forEach(work -> scan.leaveOutMatched(work).markLeftOut(places));
         return scan.visited();
     }
 

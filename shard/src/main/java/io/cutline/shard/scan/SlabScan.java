@@ -2,6 +2,7 @@ package io.cutline.shard.scan;
 
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.SharedField;
@@ -15,7 +16,6 @@ import io.cutline.shard.slab.Wanted;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** One thread's scan of some slabs. It touches only the rows of the keys that are sought. */
 final class SlabScan {
@@ -36,49 +36,56 @@ final class SlabScan {
     /** Takes rows that passed, with their members' handles, and says whether to go on. It may change the arrays. */
     interface Matches {
         boolean accept(SlabRows source, int[] rows, int[] handles, int count);
+
+        /** Null unless it can take a run's rows without their being listed. */
+        default Probe.Masks byMasks(SlabRows run) {
+            return null;
+        }
     }
 
     private final SlabQuery query;
     private final ProjectedRows projected;
     private final CodeSet passingNames;
-    private final Scanner.Rows sink;
-    private final SlabOutput output;
+    private final FurtherJoins further;
     private final Residue residue;
     private final int[] untested = new int[Scan.RUN_ROWS];
     private final long[] scratch = new long[Scan.RUN_ROWS];
     private final List<MaskTest> maskTests = new ArrayList<>();
     private final List<RowTest> rowTests = new ArrayList<>();
     private final Probe probe;
-    private final boolean joinsFurther;
 
     /** @param passingNames null, or the rows that pass the conditions that the projection cannot test */
     SlabScan(
             SlabQuery query,
             ProjectedRows projected,
             CodeSet passingNames,
-            List<SlabOutput.Further> further,
-            Scanner.Rows sink) {
+            List<FurtherJoins.Further> further,
+            MemoryAccount memory) {
         this.query = query;
         this.projected = projected;
         this.passingNames = passingNames;
-        this.sink = sink;
-        output = new SlabOutput(query, projected.ids(), further, sink);
-        residue = query.residue().isEmpty() ? null : new Residue(query.residue(), query.fields(), sink.memory());
+        this.further = new FurtherJoins(further);
+        residue = query.residue().isEmpty() ? null : new Residue(query.residue(), query.fields(), memory);
         probe = new Probe(projected.sight(), Scan.RUN_ROWS);
-        joinsFurther = !further.isEmpty();
     }
 
     long visited() {
         return probe.visited();
     }
 
+    /** As {@link FurtherJoins#tags}. */
+    int[] furtherTags(int join) {
+        return further.tags(join);
+    }
+
     /** Says whether the sink wants more. */
-    boolean run(List<Work> work, Optional<SortKey> sort) {
+    boolean run(List<Work> work, Optional<SortKey> sort, Scanner.Rows sink) {
+        SlabOutput output = new SlabOutput(query, projected.ids(), further, sink);
         if (sort.isEmpty() || query.oneRowEach()) {
-            return all(work, output::add) && output.flush();
+            return work.stream().allMatch(each -> give(each, output)) && output.flush();
         }
         SharedField field = query.fields().apply(sort.get().column());
-        BestRuns best = new BestRuns(field, Ranking.of(sort.get()), output, sink);
+        BestRuns best = new BestRuns(field, Ranking.of(sort.get()), further, output, sink);
         // Sorts mostly ask for the newest rows, so the tails' bound often spares whole runs.
         if (!work.stream().allMatch(each -> tail(each.slab(), each.wanted(), best::add)) || !best.send()) {
             return false;
@@ -104,29 +111,60 @@ final class SlabScan {
         return !bind(tail, false) || probe.tail(slab, wanted, passing(tail, out));
     }
 
-    private boolean all(List<Work> work, Matches out) {
-        for (Work each : work) {
-            Wanted wanted = query.oneRowEach() ? each.wanted().fresh() : each.wanted();
-            Supplier<int[]> repeats = query.amount() == SlabQuery.Amount.MEMBERS ? wanted.leaveOutRepeats() : null;
-            SlabView slab = each.slab();
-            if (!tail(slab, wanted, out)) {
-                return false;
-            }
-            SlabRows run = runOf(slab, wanted);
-            if (bind(run, true) && !probe.run(slab, wanted, maskTests, detail(), passing(run, out))) {
-                return false;
-            }
-            if (repeats != null && !output.addMembers(run, repeats.get())) {
-                return false;
-            }
-        }
-        return true;
+    private boolean give(Work work, SlabOutput output) {
+        return switch (query.amount()) {
+            case ALL_ROWS -> find(work, detail(), output::add);
+            case ONE_ROW_EACH -> find(new Work(work.slab, work.wanted.fresh()), Probe.Detail.ANY_ROW, output::add);
+            case MEMBERS ->
+                output.addMembers(
+                        runOf(work.slab, work.wanted), leaveOutMatched(work).leftOut());
+        };
     }
 
-    private Probe.Detail detail() {
-        if (query.oneRowEach()) {
-            return rowTests.isEmpty() && !joinsFurther ? Probe.Detail.ANY_ROW : Probe.Detail.UNTIL_KEPT;
+    /** Gives the rows that pass the conditions and the further joins. Stops, and gives false, once {@code out} has. */
+    boolean find(Work work, Probe.Detail detail, Matches out) {
+        Matches joined = further.into(out);
+        SlabRows run = runOf(work.slab, work.wanted);
+        return tail(work.slab, work.wanted, joined) && (!bind(run, true) || findInRun(run, detail, joined));
+    }
+
+    private boolean findInRun(SlabRows run, Probe.Detail detail, Matches joined) {
+        Probe.Masks masks = masksDecide() ? joined.byMasks(run) : null;
+        if (masks != null) {
+            return probe.masks(run.slab, run.wanted, maskTests, masks);
         }
+        Probe.Detail needed = detail == Probe.Detail.ANY_ROW && !masksDecide() ? Probe.Detail.UNTIL_KEPT : detail;
+        return probe.run(run.slab, run.wanted, maskTests, needed, passing(run, joined));
+    }
+
+    /** Whether every row that passes the tests of masks is given. */
+    private boolean masksDecide() {
+        return rowTests.isEmpty() && further.isEmpty();
+    }
+
+    /** The same members, of which those that have a matching row are left out. */
+    Wanted leaveOutMatched(Work work) {
+        Wanted wanted = work.wanted.fresh();
+        Runnable settleRepeats = wanted.leaveOutRepeats();
+        Matches joined = further.into((_, rows, handles, count) -> {
+            wanted.keepFirsts(rows, handles, count);
+            return true;
+        });
+        tail(work.slab, wanted, joined);
+        SlabRows run = runOf(work.slab, wanted);
+        if (bind(run, true)) {
+            if (masksDecide()) {
+                probe.leaveOutMatched(work.slab, wanted, maskTests);
+            } else {
+                findInRun(run, Probe.Detail.UNTIL_KEPT, joined);
+            }
+        }
+        settleRepeats.run();
+        return wanted;
+    }
+
+    /** For a scan that gives all rows. */
+    private Probe.Detail detail() {
         return query.givesPlaces() || query.tags().contains(SlabQuery.KEY) ? Probe.Detail.MEMBERS : Probe.Detail.CODES;
     }
 

@@ -34,6 +34,57 @@ record BitFields(MemorySegment memory, int bits) {
         }
     }
 
+    /** Writes the sum of the numbers that each mask has, as in a {@link MaskTest}. They are narrower than a long, so it fits. */
+    void sum(int[] words, long[] masks, int count, long[] into) {
+        assert bits < Long.SIZE;
+        fetch(words, masks, count, into);
+        MemorySegment fields = memory;
+        int width = bits;
+        long mask = mask();
+        for (int i = 0; i < count; i++) {
+            long first = (long) Long.BYTES * width * words[i];
+            long sum = 0;
+            for (long left = masks[i]; left != 0; left &= left - 1) {
+                int bit = Long.numberOfTrailingZeros(left) * width;
+                sum += fields.get(Layouts.LONG, first + (bit >>> 3)) >>> (bit & 7) & mask;
+            }
+            into[i] = sum;
+        }
+    }
+
+    /** As {@link MaskTest#keep}, for the numbers whose bit is set in a bitmap that reaches them all. */
+    void keepAmong(long[] set, int[] words, long[] masks, int count, long[] scratch) {
+        fetch(words, masks, count, scratch);
+        MemorySegment fields = memory;
+        int width = bits;
+        long mask = mask();
+        for (int i = 0; i < count; i++) {
+            long first = (long) Long.BYTES * width * words[i];
+            long kept = 0;
+            for (long left = masks[i]; left != 0; left &= left - 1) {
+                int row = Long.numberOfTrailingZeros(left);
+                int bit = row * width;
+                int number = (int) (fields.get(Layouts.LONG, first + (bit >>> 3)) >>> (bit & 7) & mask);
+                kept |= (set[number >>> 6] >>> number & 1) << row;
+            }
+            masks[i] = kept;
+        }
+    }
+
+    /** Brings each mask's first, middle and last numbers into the CPU's cache, so that the misses overlap. What it writes means nothing. */
+    private void fetch(int[] words, long[] masks, int count, long[] into) {
+        MemorySegment fields = memory;
+        int width = bits;
+        for (int i = 0; i < count; i++) {
+            long first = (long) Long.BYTES * width * words[i];
+            int from = (Long.numberOfTrailingZeros(masks[i]) & 63) * width >>> 3;
+            int to = (Long.SIZE - Long.numberOfLeadingZeros(masks[i])) * width >>> 3;
+            into[i] = fields.get(Layouts.BYTE, first + from)
+                    ^ fields.get(Layouts.BYTE, first + ((from + to) >>> 1))
+                    ^ fields.get(Layouts.INT, first + to);
+        }
+    }
+
     /** Is given the numbers in turn. */
     static final class Writer {
         private final MemorySegment memory;

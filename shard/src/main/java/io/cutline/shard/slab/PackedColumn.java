@@ -22,6 +22,33 @@ record PackedColumn(BitFields packed, Packing packing, MemorySegment nulls, long
         packing.decode(into, offset, offset + count);
     }
 
+    /**
+     * Writes the sum of the codes that each mask has, as in a {@link MaskTest}, apart from NULLs.
+     *
+     * @throws ArithmeticException if one might overflow
+     */
+    void sum(int[] words, long[] masks, int count, long[] into) {
+        long[] present = nulls == null ? masks : new long[count];
+        for (int i = 0, end = nulls == null ? 0 : count; i < end; i++) {
+            present[i] = masks[i] & ~nullsOf(words[i]);
+        }
+        if (packing.table() == null && packed.bits() < Long.SIZE) {
+            packed.sum(words, present, count, into);
+            for (int i = 0; i < count; i++) {
+                into[i] = Math.addExact(
+                        Math.multiplyExact(packing.base(), Long.bitCount(present[i])),
+                        Math.multiplyExact(packing.step(), into[i]));
+            }
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            into[i] = 0;
+            for (long left = present[i]; left != 0; left &= left - 1) {
+                into[i] = Math.addExact(into[i], get(words[i] << 6 | Long.numberOfTrailingZeros(left)));
+            }
+        }
+    }
+
     @Override
     public boolean isNull(int row) {
         return (nullsOf(row >>> 6) >>> row & 1) != 0;

@@ -110,14 +110,19 @@ final class Planes {
         private final long high;
         private final long flip;
 
+        // By mask: the rows that its planes put within the range, and those that they cannot decide.
+        private long[] inside = {};
+        private long[] tied = {};
+
+        // The same for one end of the range, by the planes so far.
+        private long[] reaching = {};
+        private long[] differing = {};
+
         /** Keeps the loop that only fetches from being compiled away. */
         @SuppressWarnings("unused")
         private long fetched;
 
-        /** The rows of one word that its planes cannot decide. */
-        private long tied;
-
-        // Such rows, and the mask that each is of.
+        // The tied rows, and the mask that each is of.
         private int[] tiedRows = {};
         private int[] tiedMasks = {};
         private long[] tiedCodes = {};
@@ -131,23 +136,24 @@ final class Planes {
 
         @Override
         public void keep(int[] words, long[] masks, int count) {
-            boolean hasLow = low != 0;
-            boolean hasHigh = high != column.packing().highest();
-            long sum = 0;
-            for (int i = 0, end = hasLow || hasHigh ? count : 0; i < end; i++) {
-                sum += memory.get(Layouts.LONG, 8L * words[i] * planes);
+            if (inside.length < count) {
+                inside = new long[Math.min(2 * count, masks.length)];
+                tied = new long[inside.length];
             }
-            fetched = sum;
-            tiedCount = 0;
+            Arrays.fill(inside, 0, count, -1);
+            Arrays.fill(tied, 0, count, 0);
+            if (low != 0) {
+                compare(low, 0, words, count);
+            }
+            if (high != column.packing().highest()) {
+                compare(high + 1, -1, words, count);
+            }
             for (int i = 0; i < count; i++) {
-                tied = 0;
-                long inside = hasLow ? atLeast(low, words[i]) : -1;
-                inside &= hasHigh ? ~atLeast(high + 1, words[i]) : -1;
-                tied &= masks[i];
-                masks[i] &= (inside ^ flip) & ~tied;
-                if (tied != 0) {
-                    listTied(i, words[i]);
-                }
+                tied[i] &= masks[i];
+                masks[i] &= (inside[i] ^ flip) & ~tied[i];
+            }
+            for (int first = 0; first < count && shift > 0; first += Long.SIZE) {
+                listTied(first, Math.min(count, first + Long.SIZE), words);
             }
             settleTied(masks);
             for (int i = 0, end = column.hasNulls() ? count : 0; i < end; i++) {
@@ -174,31 +180,75 @@ final class Planes {
         }
 
         /**
-         * Those of 64 rows whose highest bits are at least this code's. From the lowest plane up, each that differs overrules those before.
-         * It adds to {@link #tied}.
+         * Keeps {@link #inside} the rows whose highest bits are at least this code's or, if inverted, the others, and adds to {@link #tied}.
+         * From the lowest plane up, each that differs overrules those before. It takes four at a time, and the highest again if there are
+         * too few.
          */
-        private long atLeast(long bound, int word) {
-            long top = bound >>> shift;
-            long reaching = -1;
-            long differing = shift == 0 ? -1 : 0;
-            long at = 8L * word * planes;
-
-            for (int plane = 0; plane < planes; plane++) {
-                long bits = memory.get(Layouts.LONG, at + 8L * plane);
-                long differs = bits ^ -(top >>> plane & 1);
-                reaching = (bits & differs) | (reaching & ~differs);
-                differing |= differs;
+        private void compare(long bound, long invert, int[] words, int count) {
+            MemorySegment all = memory;
+            long stride = (long) Long.BYTES * planes;
+            long sum = 0;
+            for (int i = 0; i < count; i++) {
+                sum += all.get(Layouts.LONG, stride * words[i]);
             }
-            tied |= ~differing;
-            return reaching;
+            fetched = sum;
+            if (reaching.length < count) {
+                reaching = new long[inside.length];
+                differing = new long[inside.length];
+            }
+            Arrays.fill(reaching, 0, count, -1);
+            Arrays.fill(differing, 0, count, shift == 0 ? -1 : 0);
+            for (int plane = 0; plane < planes; plane += 4) {
+                compareFour(bound >>> shift, plane, words, count);
+            }
+            for (int i = 0; i < count; i++) {
+                inside[i] &= reaching[i] ^ invert;
+                tied[i] |= ~differing[i];
+            }
         }
 
-        private void listTied(int mask, int word) {
-            tiedRows = ArrayUtil.grow(tiedRows, tiedCount + Long.bitCount(tied));
+        private void compareFour(long top, int first, int[] words, int count) {
+            MemorySegment all = memory;
+            long stride = (long) Long.BYTES * planes;
+            int second = Math.min(first + 1, planes - 1);
+            int third = Math.min(first + 2, planes - 1);
+            int fourth = Math.min(first + 3, planes - 1);
+            for (int i = 0; i < count; i++) {
+                long at = stride * words[i];
+                long a = all.get(Layouts.LONG, at + 8L * first);
+                long b = all.get(Layouts.LONG, at + 8L * second);
+                long c = all.get(Layouts.LONG, at + 8L * third);
+                long d = all.get(Layouts.LONG, at + 8L * fourth);
+                long inA = a ^ -(top >>> first & 1);
+                long inB = b ^ -(top >>> second & 1);
+                long inC = c ^ -(top >>> third & 1);
+                long inD = d ^ -(top >>> fourth & 1);
+                long rows = reaching[i];
+                rows ^= (rows ^ a) & inA;
+                rows ^= (rows ^ b) & inB;
+                rows ^= (rows ^ c) & inC;
+                rows ^= (rows ^ d) & inD;
+                reaching[i] = rows;
+                differing[i] |= inA | inB | inC | inD;
+            }
+        }
+
+        /** For at most 64 masks. Those that have any are found first, which spares each a branch. */
+        private void listTied(int from, int to, int[] words) {
+            long withTies = 0;
+            int ties = 0;
+            for (int i = from; i < to; i++) {
+                withTies |= (tied[i] | -tied[i]) >>> 63 << i;
+                ties += Long.bitCount(tied[i]);
+            }
+            tiedRows = ArrayUtil.grow(tiedRows, tiedCount + ties);
             tiedMasks = ArrayUtil.grow(tiedMasks, tiedRows.length);
-            for (long left = tied; left != 0; left &= left - 1) {
-                tiedMasks[tiedCount] = mask;
-                tiedRows[tiedCount++] = word << 6 | Long.numberOfTrailingZeros(left);
+            for (; withTies != 0; withTies &= withTies - 1) {
+                int mask = from + Long.numberOfTrailingZeros(withTies);
+                for (long left = tied[mask]; left != 0; left &= left - 1) {
+                    tiedMasks[tiedCount] = mask;
+                    tiedRows[tiedCount++] = words[mask] << 6 | Long.numberOfTrailingZeros(left);
+                }
             }
         }
 

@@ -81,7 +81,7 @@ final class Run {
         return firsts.get(Layouts.LONG, 8L * word);
     }
 
-    /** The next word after this in which a slot starts. There is one. */
+    /** The next word after this in which a slot starts, or -1. */
     int nextWithFirsts(int word) {
         return wordsWithFirsts.nextSetBit(word + 1);
     }

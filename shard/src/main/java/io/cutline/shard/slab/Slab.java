@@ -22,6 +22,7 @@ final class Slab {
     private final BitSet vacated = new BitSet();
 
     private volatile LooseRows published;
+    private volatile TailChains chains = TailChains.EMPTY;
 
     /** The round in which it was written. */
     volatile int firstRound;
@@ -52,7 +53,7 @@ final class Slab {
     }
 
     SlabView view() {
-        return new SlabView(run, runEnds, published, tailEnds);
+        return new SlabView(run, runEnds, published, tailEnds, chains);
     }
 
     /** Which slots have rows now. */
@@ -70,6 +71,8 @@ final class Slab {
     /** Views have the row once it is {@linkplain #publish published}. */
     void add(LooseRows.Copier copier, int sourceRow, int slot) {
         int row = copier.add(slot, sourceRow);
+        TailChains before = chains;
+        chains = before.add(row, slot);
         tailRowsByName.put(tail.name(row), row);
         present.set(RowName.member(tail.name(row)));
     }
@@ -111,6 +114,10 @@ final class Slab {
 
     long heapBytes() {
         LooseRows added = published;
-        return runEnds.bytes() + tailEnds.bytes() + added.bytes() + (long) BYTES_PER_NAMED_ROW * added.size();
+        return runEnds.bytes()
+                + tailEnds.bytes()
+                + added.bytes()
+                + chains.bytes()
+                + (long) BYTES_PER_NAMED_ROW * added.size();
     }
 }

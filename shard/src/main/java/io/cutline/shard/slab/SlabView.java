@@ -7,11 +7,15 @@ public final class SlabView {
     final LooseRows tail;
     final Ends tailEnds;
 
-    SlabView(Run run, Ends runEnds, LooseRows tail, Ends tailEnds) {
+    /** They have all the rows of the tail, and perhaps later ones. */
+    final TailChains chains;
+
+    SlabView(Run run, Ends runEnds, LooseRows tail, Ends tailEnds, TailChains chains) {
         this.run = run;
         this.runEnds = runEnds;
         this.tail = tail;
         this.tailEnds = tailEnds;
+        this.chains = chains;
     }
 
     public Rows runRows() {

@@ -72,7 +72,7 @@ public final class TagTable {
         }
         memory.add(4L * mixed + 8L * repeats.length + repeated.size() / Byte.SIZE);
         mixedTags = new int[mixed];
-        for (int slab = 0; slab < homes.slabs(); slab++) {
+        for (int slab = 0; slab < homes.slabs() && mixed > 0; slab++) {
             if (sought.of(slab) != null) {
                 fill(sought.of(slab), firstBlocks[slab], places);
             }
@@ -130,10 +130,9 @@ public final class TagTable {
             int home = (int) positions[i];
             int slab = homes.slabOf(Math.max(home, 0));
             int block = Math.min(firstBlocks[slab] + (homes.slotOf(home) >>> 6), firstBlocks[slab + 1] - 1);
-            positions[i] = (long) Math.max(block, (home >> 31) & last) << 6 | (home & 63);
-        }
-        for (int i = 0; i < count; i++) {
-            tags[i] = evenTags[(int) positions[i] >>> 6];
+            block = Math.max(block, (home >> 31) & last);
+            positions[i] = block << 6 | (home & 63);
+            tags[i] = evenTags[block];
         }
         for (int i = 0; i < count; i++) {
             matched[uneven] = i;

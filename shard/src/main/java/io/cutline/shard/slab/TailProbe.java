@@ -1,110 +1,136 @@
 package io.cutline.shard.slab;
 
 import io.cutline.core.cpu.Effort;
-import java.util.Arrays;
-import org.apache.lucene.util.ArrayUtil;
+import java.lang.invoke.VarHandle;
 
-/** Finds the rows of some members in a tail, by testing every row's slot against a small table. For one thread. */
+/** Finds the rows of some members in a tail. It follows many {@link TailChains} in step, so that their cache misses overlap. For one thread. */
 final class TailProbe {
-    private static final int ROWS_AT_ONCE = 512;
+    private static final int ENTRIES_AT_ONCE = 128;
+    private static final int CHAINS_AT_ONCE = 256;
 
-    /** Where entries have no more members than this on average, a block may have dozens, so they are chained by slot. */
-    private static final int FEW_MEMBERS = 3;
+    private final Sight sight;
+    private final int[] rows;
+    private final int[] handles;
+    private final long[] fetched = new long[2 * CHAINS_AT_ONCE];
+    private int count;
 
-    /** By the low bits of a block, the slots that its entries have. All zero between uses. */
-    private long[] union = {};
+    private final long[] hits = new long[ENTRIES_AT_ONCE];
 
-    private int unionMask;
+    // For each chain that is being followed: its member, that one's slot, and the next row plus one.
+    private final int[] members = new int[CHAINS_AT_ONCE];
+    private final int[] slots = new int[CHAINS_AT_ONCE];
+    private final int[] next = new int[CHAINS_AT_ONCE];
 
-    // Entries are chained by the low bits of their slots, less so many. A link is a position plus one.
-    private int chainShift;
-    private int chainMask;
-    private int[] heads = {};
-    private int[] links = {};
-    private int[] entries = {};
+    private SlabView slab;
+    private Probe.Matches out;
+    private boolean more;
 
-    private final int[] hits = new int[ROWS_AT_ONCE];
-    private final long[] names = new long[ROWS_AT_ONCE];
+    /** It gives its rows in these arrays. */
+    TailProbe(Sight sight, int[] rows, int[] handles) {
+        assert rows.length >= fetched.length;
+        this.sight = sight;
+        this.rows = rows;
+        this.handles = handles;
+    }
 
-    /** Writes as many as {@code most} at a time into the arrays. Stops, and gives false, once {@code out} has. */
-    boolean find(SlabView slab, Wanted wanted, Sight sight, int[] rows, int[] handles, int most, Probe.Matches out) {
-        index(wanted, slab.run.blocks());
-        int[] slots = slab.tail.keys();
-        int count = 0;
-        boolean more = true;
-        for (int from = 0; from < slab.tail.size() && more; from += ROWS_AT_ONCE) {
-            int found = sift(slots, from, Math.min(slab.tail.size(), from + ROWS_AT_ONCE));
-            Effort.spend(ROWS_AT_ONCE + (long) Integer.SIZE * found);
-            for (int i = 0; i < found; i++) {
-                names[i] = slab.tail.name(hits[i]);
+    /** Stops, and gives false, once the taker has. */
+    boolean find(SlabView view, Wanted wanted, Probe.Matches taker) {
+        slab = view;
+        out = taker;
+        more = true;
+        count = 0;
+        long[] withRows = view.chains.withRows();
+        int chains = 0;
+        for (int first = 0; first < wanted.count && more; first += ENTRIES_AT_ONCE) {
+            int some = Math.min(ENTRIES_AT_ONCE, wanted.count - first);
+            for (int i = 0; i < some; i++) {
+                hits[i] = withRows[Math.min(wanted.blocks[first + i], withRows.length - 1)];
             }
-            for (int i = 0; i < found; i++) {
-                int slot = slots[hits[i]];
-                boolean visible = sight.reaches(names[i]) && slab.tailEnds.isVisible(hits[i], sight);
-                for (int link = visible ? heads[chainOf(slot)] : 0; link > 0; link = links[link - 1]) {
-                    int entry = entries[link - 1];
-                    if (wanted.blocks[entry] == slot >>> 6 && (wanted.open(entry) >>> slot & 1) != 0) {
-                        rows[count] = hits[i];
-                        handles[count++] = entry << 6 | (slot & 63);
-                    }
-                    if (count == most) {
-                        more = more && out.accept(rows, handles, count);
-                        count = 0;
-                    }
+            for (int i = 0; i < some; i++) {
+                long hit = hits[i] & wanted.open(first + i);
+                if (hit != 0) {
+                    chains = begin(first + i, wanted.blocks[first + i], hit, chains);
                 }
             }
+            Effort.spend(Integer.BYTES * (long) some);
         }
-        for (int entry = 0; entry < wanted.count; entry++) {
-            union[wanted.blocks[entry] & unionMask] = 0;
-        }
-        return more && (count == 0 || out.accept(rows, handles, count));
+        follow(chains);
+        give();
+        return more;
     }
 
-    private void index(Wanted wanted, int blocks) {
-        unionMask = 2 * Integer.highestOneBit(Math.min(blocks, 8 * wanted.count) | 8) - 1;
-        union = union.length > unionMask ? union : new long[unionMask + 1];
-        long members = 0;
-        for (int entry = 0; entry < wanted.count; entry++) {
-            union[wanted.blocks[entry] & unionMask] |= wanted.open(entry);
-            members += Long.bitCount(wanted.slots[entry]);
+    /** Adds some slots of an entry to so many chains, and says how many there are then. */
+    private int begin(int entry, int block, long some, int chainsBefore) {
+        int chains = chainsBefore;
+        for (long left = some; left != 0; left &= left - 1) {
+            members[chains] = entry << 6 | Long.numberOfTrailingZeros(left);
+            slots[chains++] = block << 6 | Long.numberOfTrailingZeros(left);
         }
-        boolean bySlot = members <= (long) FEW_MEMBERS * wanted.count;
-        int length = bySlot ? (int) members : wanted.count;
-        chainShift = bySlot ? 0 : 6;
-        // At least a block's worth, so that no chain has an entry twice.
-        chainMask = 2 * Integer.highestOneBit(length | Long.SIZE) - 1;
-        heads = ArrayUtil.growNoCopy(heads, chainMask + 1);
-        Arrays.fill(heads, 0, chainMask + 1, 0);
-        links = ArrayUtil.growNoCopy(links, length);
-        entries = ArrayUtil.growNoCopy(entries, length);
-        for (int entry = 0, next = 0; entry < wanted.count; entry++) {
-            for (long left = bySlot ? wanted.slots[entry] : 1; left != 0; left &= left - 1) {
-                int chain = chainOf(wanted.blocks[entry] << 6 | Long.numberOfTrailingZeros(left));
-                entries[next] = entry;
-                links[next++] = heads[chain];
-                heads[chain] = next;
+        if (chains + Long.SIZE <= CHAINS_AT_ONCE) {
+            return chains;
+        }
+        follow(chains);
+        return 0;
+    }
+
+    private void follow(int chains) {
+        int[] heads = slab.chains.heads();
+        for (int i = 0; i < chains; i++) {
+            next[i] = heads[slots[i] & (heads.length - 1)];
+        }
+        VarHandle.acquireFence();
+        int left = 0;
+        for (int i = 0; i < chains; i++) {
+            left = keep(i, left, next[i]);
+        }
+        while (left > 0 && more) {
+            left = step(left);
+            if (count >= CHAINS_AT_ONCE) {
+                give();
             }
         }
     }
 
-    private int chainOf(int slot) {
-        return slot >>> chainShift & chainMask;
+    /** Takes a row of each chain, and counts those that go on. */
+    private int step(int chains) {
+        long[] links = slab.chains.links();
+        for (int i = 0; i < chains; i++) {
+            fetched[i] = links[next[i] - 1];
+        }
+        int size = slab.tail.size();
+        int found = count;
+        int left = 0;
+        for (int i = 0; i < chains; i++) {
+            int row = next[i] - 1;
+            int otherSlot = (int) (fetched[i] >>> Integer.SIZE) ^ slots[i];
+            rows[found] = row;
+            handles[found] = members[i];
+            found += ((otherSlot - 1) & (row - size)) >>> 31;
+            left = keep(i, left, (int) fetched[i]);
+        }
+        count = found;
+        return left;
     }
 
-    private int sift(int[] slots, int from, int to) {
-        long[] bits = union;
-        int mask = unionMask;
-        int found = 0;
-        for (int first = from; first < to; first += Long.SIZE) {
-            // The bits are gathered first, so that no row waits for the one before it to be counted.
-            long wantedRows = 0;
-            for (int row = Math.min(to, first + Long.SIZE) - 1; row >= first; row--) {
-                wantedRows = wantedRows << 1 | (bits[slots[row] >>> 6 & mask] >>> slots[row] & 1);
-            }
-            for (; wantedRows != 0; wantedRows &= wantedRows - 1) {
-                hits[found++] = first + Long.numberOfTrailingZeros(wantedRows);
-            }
+    private int keep(int chain, int kept, int link) {
+        members[kept] = members[chain];
+        slots[kept] = slots[chain];
+        next[kept] = link;
+        return kept + (-link >>> 31);
+    }
+
+    private void give() {
+        Effort.spend((long) Integer.SIZE * count);
+        for (int i = 0; i < count; i++) {
+            fetched[i] = slab.tail.name(rows[i]);
         }
-        return found;
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            rows[kept] = rows[i];
+            handles[kept] = handles[i];
+            kept += sight.reaches(fetched[i]) && slab.tailEnds.isVisible(rows[i], sight) ? 1 : 0;
+        }
+        count = 0;
+        more = more && (kept == 0 || out.accept(rows, handles, kept));
     }
 }

@@ -1,9 +1,8 @@
 package io.cutline.shard.slab;
 
-import io.cutline.shard.column.Codes;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
 
@@ -71,12 +70,21 @@ public final class Wanted {
     }
 
     int place(int handle) {
-        return firstPlaces[handle >>> 6] + Long.bitCount(slots[handle >>> 6] & ~(-1L << handle));
+        return firstPlaces[handle >>> 6] + rankInEntry(handle);
+    }
+
+    private int rankInEntry(int handle) {
+        return Long.bitCount(slots[handle >>> 6] & ~(-1L << handle));
     }
 
     /** The member of the sorted entries that has this slot, or -1. */
     int handleOf(int slot) {
-        int entry = Codes.countThrough(i -> blocks[i], sorted, slot >>> 6) - 1;
+        int entry = -1;
+        // The last whose block is no later, by a search without branches.
+        for (int step = Integer.highestOneBit(sorted); step > 0; step >>>= 1) {
+            int tried = Math.min(entry + step, sorted - 1);
+            entry += (tried - entry) & ~(((slot >>> 6) - blocks[tried]) >> 31);
+        }
         for (; entry >= 0 && blocks[entry] == slot >>> 6; entry--) {
             if ((slots[entry] >>> slot & 1) != 0) {
                 return entry << 6 | (slot & 63);
@@ -131,26 +139,84 @@ public final class Wanted {
     }
 
     /**
-     * Leaves out all but one of the members that share a slot. Once that one has been {@linkplain #keepFirsts given a row}, the result
-     * has the handles of the others.
+     * Leaves out all but one of the members that share a slot. Once the slab has been
+     * read, the result takes back those whose slot had no row. None may have been left out before, so those that stay out have matched.
      */
-    public Supplier<int[]> leaveOutRepeats() {
+    public Runnable leaveOutRepeats() {
+        assert done == null;
+        done = new long[blocks.length];
         LongIntHashMap leaders = new LongIntHashMap(count - sorted);
         LongStream.Builder pairs = LongStream.builder();
         for (int entry = sorted; entry < count; entry++) {
-            int bit = Long.numberOfTrailingZeros(slots[entry]);
-            int slot = blocks[entry] << 6 | bit;
+            int slot = blocks[entry] << 6 | Long.numberOfTrailingZeros(slots[entry]);
             int atHome = handleOf(slot);
-            leaders.putIfAbsent(slot, atHome >= 0 ? atHome : entry << 6 | bit);
-            if (leaders.get(slot) >>> 6 != entry) {
-                leaveOut(entry, slots[entry]);
-                pairs.add((long) leaders.get(slot) << Integer.SIZE | entry << 6 | bit);
+            if (atHome >= 0 || !leaders.putIfAbsent(slot, entry)) {
+                done[entry] = slots[entry];
+                pairs.add((long) (atHome >= 0 ? atHome >>> 6 : leaders.get(slot)) << Integer.SIZE | entry);
             }
         }
-        IntPredicate wasGiven = handle -> (done[handle >>> 6] >>> handle & 1) != 0;
-        return () -> Halves.low(pairs.build()
-                .filter(pair -> wasGiven.test((int) (pair >>> Integer.SIZE)))
-                .toArray());
+        return () -> pairs.build().forEach(pair -> done[(int) pair] &= done[(int) (pair >>> Integer.SIZE)]);
+    }
+
+    /** The handles of the members that have been left out. */
+    public int[] leftOut() {
+        IntStream.Builder handles = IntStream.builder();
+        for (int entry = 0; entry < count; entry++) {
+            for (long left = done[entry]; left != 0; left &= left - 1) {
+                handles.add(entry << 6 | Long.numberOfTrailingZeros(left));
+            }
+        }
+        return handles.build().toArray();
+    }
+
+    /** Sets the bits of their places. */
+    public void markLeftOut(AtomicLongArray places) {
+        for (int entry = 0; entry < count; entry++) {
+            long bits = Long.compress(done[entry], slots[entry]);
+            int first = firstPlaces[entry];
+            mark(places, first >>> 6, bits << first);
+            mark(places, (first >>> 6) + 1, bits >>> 1 >>> ~first);
+        }
+    }
+
+    private static void mark(AtomicLongArray places, int word, long bits) {
+        if (bits != 0) {
+            places.accumulateAndGet(word, bits, (some, more) -> some | more);
+        }
+    }
+
+    public Ranks ranks() {
+        return new Ranks();
+    }
+
+    /** Numbers the members from 0, entry by entry. */
+    public final class Ranks {
+        private final int[] firsts = new int[count + 1];
+        private int lastEntry;
+
+        private Ranks() {
+            for (int entry = 0; entry < count; entry++) {
+                firsts[entry + 1] = firsts[entry] + Long.bitCount(slots[entry]);
+            }
+        }
+
+        public int count() {
+            return firsts[count];
+        }
+
+        public void read(int[] handles, int size, int[] into) {
+            for (int i = 0; i < size; i++) {
+                into[i] = firsts[handles[i] >>> 6] + rankInEntry(handles[i]);
+            }
+        }
+
+        /** The place of a rank, which is no lower than the one before. */
+        public int nextPlace(int rank) {
+            while (firsts[lastEntry + 1] <= rank) {
+                lastEntry++;
+            }
+            return firstPlaces[lastEntry] + rank - firsts[lastEntry];
+        }
     }
 
     /** About how many rows of a slab it leads to. */

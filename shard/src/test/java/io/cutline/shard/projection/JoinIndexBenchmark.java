@@ -20,6 +20,7 @@ import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.NumberSource;
+import io.cutline.shard.join.Totaller;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Renumbering;
@@ -57,12 +58,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -368,24 +373,61 @@ final class JoinIndexBenchmark {
     /** On as many threads as the caller's task can have. */
     private void answer(Request request) {
         LongAdder digest = new LongAdder();
+        var matched = new AtomicLongArray(
+                request.query().kind() == Kind.IDLE ? request.joins().getFirst().size() / Long.SIZE + 1 : 0);
         for (List<ShardReader> readers : tasks) {
-            try (Morsels morsels = open(request.query().spec(), request.joins(), readers).orElseThrow()) {
-                CpuScheduler.forEach(
-                    morsels.count(),
-                    morsel -> morsels.scan(morsel, Optional.empty(), batch -> {
-                        digest.add(digestOf(batch));
-                        return true;
-                    }));
+            try (Morsels morsels =
+                    open(request.query().spec(), request.joins(), readers).orElseThrow()) {
+                Queue<Totaller> totallers = new ConcurrentLinkedQueue<>();
+                CpuScheduler.forEach(morsels.count(), morsel -> {
+                    switch (request.query().kind()) {
+                        case IDLE -> morsels.mark(morsel, matched, _ -> {});
+                        case EXPORT ->
+                            morsels.scan(morsel, Optional.empty(), batch -> {
+                                digest.add(digestOf(batch));
+                                return true;
+                            });
+                        default -> digest.add(total(morsels, morsel, totallers));
+                    }
+                });
             }
+        }
+        for (int word = 0; word < matched.length(); word++) {
+            digest.add(digestOf(word, matched.get(word)));
         }
         if (digest.sum() != request.digest()) {
             throw new AssertionError("a wrong answer to " + request.query());
         }
     }
 
+    /** Of 64 places. Their sum is found bit by bit. */
+    private static long digestOf(int word, long places) {
+        long sum = (long) Long.SIZE * word * Long.bitCount(places);
+        for (int bit = 0; bit < 6; bit++) {
+            sum += (long) Long.bitCount(places & ~Long.divideUnsigned(-1, (1L << (1 << bit)) + 1)) << bit;
+        }
+        return (2 * sum + Long.bitCount(places)) * MadeUpJoins.digest(0, 0);
+    }
+
+    private static long total(Morsels morsels, int morsel, Queue<Totaller> idle) {
+        Totaller totaller = Optional.ofNullable(idle.poll())
+                .or(() -> morsels.totaller(new Totaller.Request(OptionalInt.of(0), List.of(1)), _ -> {}))
+                .orElseThrow();
+        Batch groups = totaller.total(morsel, Double.NEGATIVE_INFINITY).orElseThrow();
+        idle.add(totaller);
+        long[] tags = ((LongVector) groups.column(0)).values();
+        long[] counts = ((LongVector) groups.column(1)).values();
+        long[] sums = ((LongVector) groups.column(3)).values();
+        long digest = 0;
+        for (int row = 0; row < groups.rows(); row++) {
+            digest += MadeUpJoins.digest(tags[row], sums[row]) + (counts[row] - 1) * MadeUpJoins.digest(tags[row], 0);
+        }
+        return digest;
+    }
+
     private static long digestOf(Batch batch) {
         long[] tags = ((LongVector) batch.column(0)).values();
-        long[] amounts = batch.columns().size() > 1 ? ((LongVector) batch.column(1)).values() : new long[tags.length];
+        long[] amounts = ((LongVector) batch.column(1)).values();
         long sum = 0;
         for (int row = 0; row < batch.rows(); row++) {
             sum += MadeUpJoins.digest(tags[row], amounts[row]);

@@ -11,13 +11,19 @@ import io.cutline.shard.ShardStore;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.PlainOrigin.Drawn;
+import io.cutline.shard.join.Totaller;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -69,6 +75,38 @@ record JoinCheck(ScanSpec spec, List<Drawn> joins, int from, int to) {
                         "%s, by %s",
                         spec, joins.stream().map(drawn -> drawn.join().match()).toList())
                 .isEqualTo(Scans.counts(expected(passing)));
+        if (!givesMembers()) {
+            verifyTotals(morsels, rows);
+        } else if (driving().givesPlaces()) {
+            verifyMarks(morsels, rows);
+        }
+    }
+
+    private void verifyMarks(Morsels morsels, List<List<Object>> members) {
+        var places = new AtomicLongArray(Math.ceilDiv(driving().size(), Long.SIZE));
+        IntStream.range(0, morsels.count()).forEach(morsel -> morsels.mark(morsel, places, _ -> {}));
+        BitSet expected = new BitSet();
+        members.forEach(row -> expected.set(((Long) row.getFirst()).intValue()));
+        assertThat(BitSet.valueOf(IntStream.range(0, places.length())
+                        .mapToLong(places::get)
+                        .toArray()))
+                .isEqualTo(expected);
+    }
+
+    /** By one join's tag or by none, and of any of the columns of integers. */
+    private void verifyTotals(Morsels morsels, List<List<Object>> rows) {
+        RandomGenerator random = new SplittableRandom(rows.size());
+        int by = random.nextInt(-1, joins.size());
+        OptionalInt groupBy = by < 0
+                ? OptionalInt.empty()
+                : OptionalInt.of(joins.get(by).join().column());
+        List<Integer> integers = IntStream.range(0, spec.columns().size())
+                .filter(column -> spec.columns().get(column).type().isInteger() && random.nextInt(3) > 0)
+                .filter(column -> joins.stream().noneMatch(drawn -> drawn.join().column() == column))
+                .boxed()
+                .toList();
+        new TotalsCheck(new Totaller.Request(groupBy, integers), rows)
+                .verify(morsels, by == 0 && driving().givesPlaces());
     }
 
     /** The first rows by a column that no join has, whichever of those that tie. */
