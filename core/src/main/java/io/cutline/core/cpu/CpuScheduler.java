@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -26,6 +27,7 @@ public final class CpuScheduler {
     private static final ScopedValue<Boolean> KEEPING_CORE = ScopedValue.newInstance();
     private static final ScopedValue<Boolean> UPKEEP = ScopedValue.newInstance();
     private static final ThreadFactory THREADS = Thread.ofVirtual().name("task").factory();
+    private static final long CALL_HELPERS_EVERY_NANOS = 1_000_000;
 
     private final int cores;
     private final RunQueue<Runner> queue;
@@ -91,36 +93,55 @@ public final class CpuScheduler {
      * cores. It returns once none of it is running, and then throws the first failure. After a failure no more is begun.
      */
     public static void forEach(int count, IntConsumer work) {
-        forEach(count, work, share -> {
-            if (CURRENT.isBound()) {
-                CURRENT.get().callHelpers(count - 1, share);
+        Runner caller = CURRENT.isBound() ? CURRENT.get() : null;
+        forEach(count, work, (left, share) -> {
+            if (caller != null) {
+                caller.callHelpers(left - 1, share);
             }
         });
     }
 
     /** @param callHelpers has other threads run their share, if any are to help */
     public static void forEach(int count, IntConsumer work, Consumer<Runnable> callHelpers) {
+        forEach(count, work, (left, share) -> {
+            if (left == count) {
+                callHelpers.accept(share);
+            }
+        });
+    }
+
+    /** @param callHelpers is told how many items are left: at the start, and then now and again, since cores may have fallen idle */
+    private static void forEach(int count, IntConsumer work, BiConsumer<Integer, Runnable> callHelpers) {
         AtomicInteger next = new AtomicInteger();
         AtomicInteger unfinished = new AtomicInteger(count);
         AtomicReference<Throwable> failure = new AtomicReference<>();
         CompletableFuture<Void> done = new CompletableFuture<>();
-        Runnable share = () -> {
-            for (int item = next.getAndIncrement(); item < count; item = next.getAndIncrement()) {
-                try {
-                    if (failure.get() == null) {
-                        work.accept(item);
-                        checkpoint();
-                    }
-                } catch (RuntimeException | Error e) {
-                    failure.compareAndSet(null, e);
+        IntConsumer run = item -> {
+            try {
+                if (failure.get() == null) {
+                    work.accept(item);
+                    checkpoint();
                 }
-                if (unfinished.decrementAndGet() == 0) {
-                    done.complete(null);
-                }
+            } catch (RuntimeException | Error e) {
+                failure.compareAndSet(null, e);
+            }
+            if (unfinished.decrementAndGet() == 0) {
+                done.complete(null);
             }
         };
-        callHelpers.accept(share);
-        share.run();
+        Runnable share = () -> {
+            for (int item = next.getAndIncrement(); item < count; item = next.getAndIncrement()) {
+                run.accept(item);
+            }
+        };
+        long calledNanos = System.nanoTime() - CALL_HELPERS_EVERY_NANOS;
+        for (int item = next.getAndIncrement(); item < count; item = next.getAndIncrement()) {
+            if (System.nanoTime() - calledNanos >= CALL_HELPERS_EVERY_NANOS) {
+                callHelpers.accept(count - item, share);
+                calledNanos = System.nanoTime();
+            }
+            run.accept(item);
+        }
         if (count > 0) {
             await(done);
         }

@@ -92,7 +92,7 @@ final class IndexJoinTask extends NumbersTask {
                 }
                 try (Morsels morsels = opened.get()) {
                     run = new MorselRun(fragment, morsels, newContext(held), reading, pageBytes);
-                    run.scanOn(cpu.cores());
+                    run.scan();
                 }
             }
             visited += run.visited();

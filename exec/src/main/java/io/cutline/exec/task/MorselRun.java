@@ -17,15 +17,14 @@ import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.Totaller;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -56,7 +55,7 @@ final class MorselRun {
     private final AtomicInteger next = new AtomicInteger();
     private final LongAdder visited = new LongAdder();
     /** Those that no thread is using. */
-    private final Queue<Lane> lanes = new ConcurrentLinkedQueue<>();
+    private final Deque<Lane> lanes = new ConcurrentLinkedDeque<>();
 
     private volatile boolean overflowed;
     private volatile boolean wanted = true;
@@ -84,33 +83,29 @@ final class MorselRun {
                             .orElse(null)
                     : null;
         }
-        matched = all.equals(List.of(new Step.DistinctPlaces(0, true)))
+        matched = all.equals(List.of(new Step.DistinctPlaces(0, true, false)))
                         && fragment.fragment().numbers().orElse(null) instanceof ByNumbers.Join join
                         && join.joins().getFirst().match() == IndexJoin.Match.MEMBER_ONCE
                 ? new AtomicLongArray(Math.ceilDiv(join.joins().getFirst().size(), Long.SIZE))
                 : null;
     }
 
-    void scanOn(int cores) {
+    void scan() {
         long start = System.nanoTime();
-        scanWhile(() -> System.nanoTime() - start < ALONE_NANOS || 2 * next.get() > morsels.count());
-        CpuScheduler.forEach(Math.clamp(morsels.count() - (long) next.get(), 0, cores), _ -> scanWhile(() -> true));
+        while (next.get() < morsels.count()
+                && (System.nanoTime() - start < ALONE_NANOS || 2 * next.get() > morsels.count())) {
+            takeNext();
+        }
+        CpuScheduler.forEach(Math.max(0, morsels.count() - next.get()), _ -> takeNext());
     }
 
-    private void scanWhile(BooleanSupplier goOn) {
-        Lane lane = Objects.requireNonNullElseGet(lanes.poll(), Lane::new);
-        try {
-            for (int morsel; goOn.getAsBoolean() && (morsel = next.getAndIncrement()) < morsels.count(); ) {
-                lane.take(morsel);
-                if (overflowed || !wanted) {
-                    next.set(morsels.count());
-                }
-            }
-        } catch (RuntimeException | Error e) {
-            next.set(morsels.count());
-            throw e;
+    private void takeNext() {
+        int morsel = next.getAndIncrement();
+        if (wanted && !overflowed) {
+            Lane lane = Objects.requireNonNullElseGet(lanes.pollLast(), Lane::new);
+            lane.take(morsel);
+            lanes.addLast(lane);
         }
-        lanes.add(lane);
     }
 
     /** What one thread at a time works with. Each part is null until it is needed. */

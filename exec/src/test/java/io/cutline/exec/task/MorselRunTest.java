@@ -44,7 +44,7 @@ class MorselRunTest {
             var context = new Context(memory.part(), () -> {}, _ -> null, Optional.empty());
             var run = new MorselRun(open, new LeaderLast(), context, memory.part(), 8 << 20);
 
-            run.scanOn(1);
+            run.scan();
 
             Batch bounds = run.finish().getFirst();
             assertThat(bounds.column(0).get(0)).isEqualTo(LEADER);

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,10 +77,8 @@ final class Projection implements AutoCloseable {
     private final ColumnCache cache;
     private volatile Map<LiveShard, Member> members = Map.of();
 
-    /** A second or two ago, which nearly every cut has passed. */
-    private volatile Sight recent = new Sight(new long[0], 0);
-
-    private Sight newest = recent;
+    /** The ends of the last rounds, the newest first. Nearly every cut has passed the second, which is a second or two ago. */
+    private volatile List<Sight> rounds = Collections.nCopies(2, new Sight(new long[0], 0));
 
     Projection(SharedField key, KeyIds ids, Slabs slabs, ColumnCache cache) {
         this.source = new PartRows(key, ids);
@@ -145,8 +144,7 @@ final class Projection implements AutoCloseable {
         List<Member> read = new ArrayList<>(readers.size());
         List<ShardReader> others = new ArrayList<>();
         long[] seqNos = {};
-        Sight lately = recent;
-        int settledRound = lately.settledRound();
+        List<Sight> passed = rounds;
         for (ShardReader reader : readers) {
             Member member = memberOf(((PartsReader) reader).source());
             if (member != null && member.followed() < reader.seqNo()) {
@@ -155,14 +153,13 @@ final class Projection implements AutoCloseable {
             seqNos = member == null ? seqNos : covering(seqNos, member.number);
             if (member != null && seqNos[member.number] == Sight.ABSENT && fitness.serves(member, reader.seqNo())) {
                 seqNos[member.number] = reader.seqNo();
-                settledRound = reader.seqNo() >= lately.of(member.number) ? settledRound : 0;
                 read.add(member);
                 member.noteRead(reader.seqNo());
             } else {
                 others.add(reader);
             }
         }
-        Sight sight = new Sight(seqNos, settledRound);
+        Sight sight = Sight.after(seqNos, passed);
         Optional<Slabs.Held> held = read.isEmpty() ? Optional.empty() : slabs.hold(homes -> search.in(homes, ids()));
         // Before the slabs were held, they may have been written without some of that.
         if (held.isPresent() && !read.stream().allMatch(member -> fitness.serves(member, sight.of(member.number)))) {
@@ -253,9 +250,11 @@ final class Projection implements AutoCloseable {
         members.values().stream().filter(member -> member.shard.isClosed()).forEach(Member::leave);
         follow();
         int round = slabs.endRound();
-        recent = newest;
         // A member that is in the middle of following has marked writes beyond its number, but not beyond its shard's.
-        newest = sightOf(members(), member -> member.shard.maxSeqNo(), round);
+        Sight newest = sightOf(members(), member -> member.shard.maxSeqNo(), round);
+        rounds = Stream.concat(Stream.of(newest), rounds.stream())
+                .limit(2L * ROUNDS_PER_PERIOD)
+                .toList();
         members().forEach(Member::holdWrites);
         if (round % ROUNDS_PER_PERIOD == 0) {
             members().forEach(Member::startPeriod);
@@ -269,7 +268,7 @@ final class Projection implements AutoCloseable {
      */
     Rewrite plan(List<Member> joining, Aids aids, Runnable checkpoint) {
         boolean crowded = isCrowded();
-        Sight lately = recent;
+        Sight lately = rounds.get(1);
         List<Member> all = Stream.concat(joining.stream(), members().stream()).toList();
         Sight settled = sightOf(
                 all,

@@ -1,6 +1,7 @@
 package io.cutline.shard.slab;
 
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * A sequence number for some of a projection's members.
@@ -11,6 +12,20 @@ import java.util.BitSet;
 public record Sight(long[] seqNos, int settledRound) {
     /** No row is visible at this number. */
     public static final long ABSENT = Long.MIN_VALUE;
+
+    /** @param rounds the ends of some, the newest first. It is settled at the first that these numbers have all reached */
+    public static Sight after(long[] seqNos, List<Sight> rounds) {
+        for (Sight round : rounds) {
+            int member = 0;
+            while (member < seqNos.length && (seqNos[member] == ABSENT || seqNos[member] >= round.of(member))) {
+                member++;
+            }
+            if (member == seqNos.length) {
+                return new Sight(seqNos, round.settledRound);
+            }
+        }
+        return new Sight(seqNos, 0);
+    }
 
     public long of(int member) {
         return member < seqNos.length ? seqNos[member] : ABSENT;
