@@ -293,6 +293,10 @@ public final class ClusterNode implements AutoCloseable {
         return catalog;
     }
 
+    public MetadataClient metadata() {
+        return catalog;
+    }
+
     public Logins logins() {
         return logins;
     }

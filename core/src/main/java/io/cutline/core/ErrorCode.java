@@ -194,6 +194,14 @@ public enum ErrorCode {
     @Tag(122)
     OVER_ROLE_LIMIT("53400", 429, "rejected_execution_exception"),
 
+    // Named cuts.
+    @Tag(160)
+    CUT_NOT_FOUND("42704", 404, "resource_not_found_exception"),
+    @Tag(161)
+    CUT_EXISTS("42710", 400, "resource_already_exists_exception"),
+    @Tag(162)
+    INDEX_IN_CUT("55006", 409, "resource_in_use_exception"),
+
     // Transactions.
     @Tag(80)
     NO_TRANSACTION("25P01", 400, "no_active_sql_transaction"),

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -18,12 +19,20 @@ import java.util.UUID;
  *
  * @param metadataVersion a version of the metadata from before the instant, whose aliases are the cut's. 0 if none is known
  * @param ancestors for each history that this cut's descends from, the last id that it is known to contain
+ * @param name present if it is read by its pins, as a named cut is
  */
 public record Cut(
         long id,
         Map<UUID, Numbers> indices,
         @Added(tag = 1) long metadataVersion,
-        @Added(tag = 6) List<Long> ancestors) {
+        @Added(tag = 6) List<Long> ancestors,
+        @Added(tag = 30) Optional<Name> name) {
+    public record Name(String text, UUID pin) {}
+
+    public Cut(long id, Map<UUID, Numbers> indices, long metadataVersion, List<Long> ancestors) {
+        this(id, indices, metadataVersion, ancestors, Optional.empty());
+    }
+
     /** Before any loss of the metadata. */
     public Cut(long id, Map<UUID, Numbers> indices) {
         this(id, indices, 0);

@@ -9,6 +9,7 @@ import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.CutService;
+import io.cutline.cut.named.NamedCuts;
 import io.cutline.exec.coordinator.EngineSettings;
 import io.cutline.exec.coordinator.QueryEngine;
 import io.cutline.net.state.IndexInfo;
@@ -24,6 +25,7 @@ import io.cutline.server.rest.BulkEndpoint;
 import io.cutline.server.rest.CatEndpoints;
 import io.cutline.server.rest.ClusterEndpoints;
 import io.cutline.server.rest.ConsoleEndpoints;
+import io.cutline.server.rest.CutEndpoints;
 import io.cutline.server.rest.DocumentEndpoints;
 import io.cutline.server.rest.HistoryEndpoints;
 import io.cutline.server.rest.IndexEndpoints;
@@ -72,10 +74,12 @@ public final class Node implements AutoCloseable {
     private final MeterRegistry meters = metrics.registry();
     private final ThreadScheduler cutThread = new ThreadScheduler("cuts", BootClock::nanoTime);
     private final ThreadScheduler queryThread = new ThreadScheduler("queries");
+    private final ThreadScheduler namingThread = new ThreadScheduler("named cuts");
     private final Ports ports = new Ports();
     private final NodeConfig config;
     private final ClusterNode cluster;
     private final CutService cuts;
+    private final NamedCuts namedCuts;
     private final QueryEngine engine;
     private final SqlService sessions;
     private final WarmUp warmUp;
@@ -97,6 +101,7 @@ public final class Node implements AutoCloseable {
                 cluster.data(),
                 cluster.data(),
                 new SecureRandom());
+        namedCuts = new NamedCuts(cluster, cuts, namingThread);
         var host = new QueryEngine.Host(
                 cluster.health(),
                 queryThread,
@@ -145,6 +150,7 @@ public final class Node implements AutoCloseable {
         audit.close();
         warmUp.close();
         engine.close();
+        namingThread.close();
         cutThread.close();
         cluster.close();
         queryThread.close();
@@ -227,7 +233,8 @@ public final class Node implements AutoCloseable {
         new ClusterEndpoints(config.name(), cluster::clusterId, cluster::found, cluster.admin()).addTo(router);
         new HistoryEndpoints(cluster).addTo(router);
         new CatEndpoints(cluster.admin()).addTo(router);
-        new IndexEndpoints(cluster.catalog(), cluster.documents(), cluster.admin()).addTo(router);
+        new IndexEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), namedCuts).addTo(router);
+        new CutEndpoints(namedCuts).addTo(router);
         new TemplateEndpoints(cluster.catalog(), cluster.admin()).addTo(router);
         new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);
         var documents = new DocumentEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), cuts);

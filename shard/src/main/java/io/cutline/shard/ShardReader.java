@@ -9,6 +9,9 @@ public interface ShardReader extends AutoCloseable {
 
     long seqNo();
 
+    /** Its documents, and the superseded rows up to its number that the shard still has. */
+    long rows();
+
     /** Whether it keeps memory that the node wants back, and that a new reader at the same number would not need. It still works. */
     boolean isOverdue();
 

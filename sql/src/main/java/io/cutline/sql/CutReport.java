@@ -21,10 +21,13 @@ public record CutReport(Cut cut, long ageMillis, List<IndexInfo> indices) {
         return new CutReport(cut, Math.min(ageMillis, other.ageMillis), List.copyOf(both.values()));
     }
 
-    /** The CUT of the public interface. Index names hold nothing that JSON would escape. */
+    /** The CUT of the public interface. The names of cuts and indices hold nothing that JSON would escape. */
     public String toJson(boolean withSeqNos) {
         StringBuilder json = new StringBuilder(withSeqNos ? 4096 : 64);
         json.append("{\"id\":\"").append(cut.id()).append("\",\"age_ms\":").append(ageMillis);
+        cut.name()
+                .ifPresent(
+                        name -> json.append(",\"name\":\"").append(name.text()).append('"'));
         if (withSeqNos) {
             json.append(",\"seq_no\":{");
             for (int i = 0; i < indices.size(); i++) {

@@ -145,7 +145,8 @@ class PanelsTest {
             {'query': 'SELECT n FROM parts', 'cut': '999999999999'}                        | 409 | which is not kept
             {'query': 'SELECT n FROM parts', 'cut': '0'}                                   | 409 | which is not kept
             {'query': 'SELECT n FROM parts', 'cut': ''}                                    | 400 | the id of a cut
-            {'query': 'SELECT n FROM parts', 'cut': 'month_end'}                           | 400 | the id of a cut
+            {'query': 'SELECT n FROM parts', 'cut': 'month end'}                           | 400 | the id of a cut
+            {'query': 'SELECT n FROM parts', 'cut': 'month_end'}                           | 404 | no cut is named
             {'queries': []}                                                                | 400 | 1 to 100
             {'queries': ['SELECT 1']}                                                      | 400 | JSON object
             {'queries': [{'query': 'SELECT 1'}], 'query': 'SELECT 2'}                      | 400 | go inside

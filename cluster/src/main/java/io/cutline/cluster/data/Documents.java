@@ -19,6 +19,7 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
+import io.cutline.shard.ShardPins;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.time.Duration;
@@ -34,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Writes and real-time reads of documents, from any node. Futures complete on the scheduler's thread. */
 public final class Documents {
@@ -314,6 +317,29 @@ public final class Documents {
                 .map(index -> apply(index, index.groupOf(shard), List.of(new Routed(0, shard, entry))))
                 .orElseGet(() -> CompletableFuture.failedFuture(ErrorCode.INDEX_NOT_FOUND.error("no such index")))
                 .thenApply(List::getFirst);
+    }
+
+    /** Logs one step of a pin for each shard, in one entry for each group. Every group is tried, whichever fail. */
+    public CompletableFuture<Void> pin(IndexInfo index, IntFunction<Write.Pinning> byShard) {
+        return forEachGroup(
+                        index,
+                        group -> apply(
+                                index,
+                                group,
+                                IntStream.range(group.firstShard(), group.firstShard() + group.shardCount())
+                                        .mapToObj(shard -> new Routed(0, shard, byShard.apply(shard)))
+                                        .toList()))
+                .thenAccept(groups -> groups.stream().flatMap(List::stream).forEach(result -> {
+                    if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
+                        throw code.error(reason);
+                    }
+                }));
+    }
+
+    /** What the group's leader keeps, for each shard in turn. */
+    public CompletableFuture<List<ShardPins.Report>> pins(IndexInfo index, GroupInfo group) {
+        return LeaderCall.start(context, index, group, new Operation.ListPins())
+                .thenApply(result -> ((Result.Pins) result).shards());
     }
 
     /** The mapping in each group's log. */

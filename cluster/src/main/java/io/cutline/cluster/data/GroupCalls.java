@@ -7,6 +7,7 @@ import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
+import io.cutline.shard.ShardPins;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.util.List;
@@ -38,6 +39,14 @@ final class GroupCalls {
     sealed interface Operation {
         @Tag(0)
         record Apply(UUID id, Mapping mapping, List<WriteEntry.ShardWrites> shards) implements Operation {
+            /** Whether all that it does is let go of pins. */
+            boolean freesDisk() {
+                return !shards.isEmpty()
+                        && shards.stream()
+                                .flatMap(shard -> shard.writes().stream())
+                                .allMatch(write -> write instanceof Write.Pinning pinning && pinning.letsGo());
+            }
+
             int bytes() {
                 int bytes = 0;
                 for (WriteEntry.ShardWrites shard : shards) {
@@ -61,6 +70,9 @@ final class GroupCalls {
 
         @Tag(4)
         record ListTombstones(int shard, long fromSeqNo, int most) implements Operation {}
+
+        @Tag(90)
+        record ListPins() implements Operation {}
     }
 
     sealed interface Reply {
@@ -103,5 +115,8 @@ final class GroupCalls {
 
         @Tag(5)
         record Tombstones(List<DeletedId> deleted) implements Result {}
+
+        @Tag(90)
+        record Pins(List<ShardPins.Report> shards) implements Result {}
     }
 }

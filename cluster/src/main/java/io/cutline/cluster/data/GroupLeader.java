@@ -107,6 +107,7 @@ final class GroupLeader {
                 reveal(request.term(), new Result.Mapped(machine.mapping())).thenCompose(lastCheck);
             case Operation.ListTombstones list ->
                 reveal(request.term(), tombstones(list)).thenCompose(lastCheck);
+            case Operation.ListPins _ -> reveal(request.term(), pins()).thenCompose(lastCheck);
             case Operation.Count _ ->
                 reveal(
                                 request.term(),
@@ -144,6 +145,12 @@ final class GroupLeader {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private Result pins() {
+        return new Result.Pins(machine.files().shards().stream()
+                .map(shard -> shard.pins().report())
+                .toList());
     }
 
     private Result tombstones(Operation.ListTombstones list) {

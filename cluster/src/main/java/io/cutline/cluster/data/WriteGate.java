@@ -56,7 +56,7 @@ public final class WriteGate {
     /** Never blocks. Only a request with a wide document gets its verdict later. */
     CompletableFuture<Verdict> admit(GroupCalls.Operation.Apply apply, GroupMachine machine) {
         int bytes = apply.bytes();
-        if (freeBytes() - bytes < reserveBytes) {
+        if (freeBytes() - bytes < reserveBytes && !apply.freesDisk()) {
             return refuse(ErrorCode.DISK_FULL, "the disk of the shard's leader is nearly full");
         }
         if (!underWay.tryCharge(bytes)) {

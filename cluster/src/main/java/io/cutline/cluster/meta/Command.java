@@ -11,6 +11,7 @@ import io.cutline.net.state.AccessChange;
 import io.cutline.net.state.AliasChange;
 import io.cutline.net.state.Author;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.CutChange;
 import io.cutline.net.state.Deletion;
 import io.cutline.net.state.Fences;
 import io.cutline.net.state.GroupChange;
@@ -19,6 +20,7 @@ import io.cutline.net.state.History;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexTemplate;
 import io.cutline.net.state.LastServed;
+import io.cutline.net.state.NamedCut;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.Repository;
 import io.cutline.net.state.TableName;
@@ -113,6 +115,7 @@ public sealed interface Command {
     record DeleteIndex(String index) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
+            state.index(index).ifPresent(doomed -> NamedCut.requireNoneOf(doomed, state));
             return state.deletions().containsKey(index)
                     ? state
                     : Aliases.noteChanged(
@@ -140,7 +143,8 @@ public sealed interface Command {
             IndexInfo old = state.requireIndex(index);
             // Merging takes quadratic time, so a request that is too large by itself is refused first.
             IndexRules.checkFields(new Mapping(fields));
-            Mapping mapping = revisedPast(groupsRevision, old.mapping()).with(new Mapping(fields, dynamic, meta, 0, 0, alwaysDynamic));
+            Mapping mapping = revisedPast(groupsRevision, old.mapping())
+                    .with(new Mapping(fields, dynamic, meta, 0, 0, alwaysDynamic));
             IndexRules.checkFields(mapping);
             return TableName.requireDistinct(state.withIndex(old.withMapping(mapping)));
         }
@@ -500,6 +504,14 @@ public sealed interface Command {
                     .filter(_ -> each.uuid().equals(index))
                     .map(source -> each.restoredFrom(source.failed(reason)))
                     .orElse(each));
+        }
+    }
+
+    @Tag(90)
+    record ChangeCuts(CutChange change) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return change.applyTo(state);
         }
     }
 

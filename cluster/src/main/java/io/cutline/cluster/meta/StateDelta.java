@@ -10,6 +10,7 @@ import io.cutline.net.state.History;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexTemplate;
 import io.cutline.net.state.LastServed;
+import io.cutline.net.state.NamedCut;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.Repository;
 import io.cutline.net.state.Role;
@@ -50,7 +51,8 @@ record StateDelta(
         @Added(tag = 7) Optional<List<History.Reign>> reigns,
         @Added(tag = 8) Optional<List<LastServed>> lastServed,
         @Added(tag = 9) Optional<List<IndexTemplate>> templates,
-        @Added(tag = 20) Optional<Map<String, Repository>> repositories) {
+        @Added(tag = 20) Optional<Map<String, Repository>> repositories,
+        @Added(tag = 30) Optional<List<NamedCut>> namedCuts) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -79,7 +81,8 @@ record StateDelta(
                         .filter(reigns -> !reigns.equals(from.history().reigns())),
                 Optional.of(to.lastServed()).filter(notes -> !notes.equals(from.lastServed())),
                 Optional.of(to.templates()).filter(all -> !all.equals(from.templates())),
-                Optional.of(to.repositories()).filter(all -> !all.equals(from.repositories())));
+                Optional.of(to.repositories()).filter(all -> !all.equals(from.repositories())),
+                Optional.of(to.namedCuts()).filter(all -> !all.equals(from.namedCuts())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -122,6 +125,7 @@ record StateDelta(
                         known -> known.withReigns(reigns.orElse(from.history().reigns()))),
                 lastServed.orElse(from.lastServed()),
                 templates.orElse(from.templates()),
-                repositories.orElse(from.repositories()));
+                repositories.orElse(from.repositories()),
+                namedCuts.orElse(from.namedCuts()));
     }
 }

@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.CutChange;
 import io.cutline.net.state.History.Weight;
 import io.cutline.net.state.LastServed;
 
@@ -35,7 +36,10 @@ public final class Succession {
                     Command.Resume _,
                     Command.EndLeases _,
                     Command.Freeze _,
-                    Command.Thaw _ -> Weight.NOTHING;
+                    Command.Thaw _,
+                    Command.ChangeCuts(CutChange.Adopt _),
+                    Command.ChangeCuts(CutChange.GiveUp _),
+                    Command.ChangeCuts(CutChange.Forget _) -> Weight.NOTHING;
             case Command.SetVoters _,
                     Command.ChangeGroups _,
                     Command.FinishDeletion _,

@@ -266,6 +266,13 @@ public record Mapping(
                 .with(other.fields);
     }
 
+    /** As it was when it had so many. */
+    public Mapping withFirstFields(int count) {
+        return fields.size() <= count
+                ? this
+                : new Mapping(fields.subList(0, count), dynamic, meta, keepDeletesMillis, revision, alwaysDynamic);
+    }
+
     public Mapping keepingDeletes(long millis) {
         return revised(dynamic, Map.of(), meta, millis);
     }

@@ -224,7 +224,7 @@ final class ScanRun {
         keys.forEach(key -> sent.computeIfAbsent(key.table(), number -> ((JoinTable) table(number)).keysOnly()));
         return new Fragment(
                 Fragment.Goal.ROWS,
-                new Fragment.Target(index),
+                scans.target(index),
                 spec,
                 keys,
                 sent,

@@ -141,7 +141,7 @@ final class Scans implements PhysicalPlanner.Counts {
     @Override
     public Estimate estimate(String name, ScanSpec spec) {
         IndexInfo index = query.indices().get(name);
-        Fragment.Target target = new Fragment.Target(index);
+        Fragment.Target target = target(index);
         IntStream local = index.groups().stream()
                 .filter(group -> group.readers().contains(coordinator.self()))
                 .flatMapToInt(group -> IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()));
@@ -161,7 +161,7 @@ final class Scans implements PhysicalPlanner.Counts {
     @Override
     public ColumnStatistics statistics(String name, Column column, double documents) {
         IndexInfo index = query.indices().get(name);
-        return coordinator.samples().statistics(new Fragment.Target(index), column, documents, new SampledShard(index));
+        return coordinator.samples().statistics(target(index), column, documents, new SampledShard(index));
     }
 
     /** Empty if the pipeline's keys are better sent as they are. */
@@ -341,7 +341,7 @@ final class Scans implements PhysicalPlanner.Counts {
         }
 
         private void run(Fragment.Goal goal, ScanSpec spec, List<Step> steps, List<ShardCursor> cursors, Sink rows) {
-            var fragment = new Fragment(goal, new Fragment.Target(index), spec, steps);
+            var fragment = new Fragment(goal, target(index), spec, steps);
             try (Memory held = memory.part()) {
                 pages(jobs(index, fragment, false, List.of(), held).apply(cursors), held)
                         .feedAll(() -> false, _ -> {}, rows);
@@ -383,6 +383,10 @@ final class Scans implements PhysicalPlanner.Counts {
         return new Origin(indexOf(scan).uuid(), indexOf(scan).settings().shards(), key);
     }
 
+    Fragment.Target target(IndexInfo index) {
+        return new Fragment.Target(index).at(query.cut());
+    }
+
     IndexInfo indexOf(Pipeline.Scan scan) {
         return query.indices().get(scan.index());
     }
@@ -398,10 +402,11 @@ final class Scans implements PhysicalPlanner.Counts {
         return Math.clamp(nodes / Math.max(1, groups.getFirst().readers().size()), 1, groups.size());
     }
 
-    /** A session that says how keys are to travel means the keys themselves. */
+    /** A session that says how keys are to travel means the keys themselves. No numbers are kept for a named cut. */
     @Override
     public boolean mayNumber() {
         return !lowMemory
+                && query.cut().name().isEmpty()
                 && coordinator.settings().numbering() != KeyNumbering.OFF
                 && query.dynamicFilterMode() == Engine.DynamicFilterMode.AUTO;
     }

@@ -6,6 +6,7 @@ import io.cutline.core.expr.SortKey;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.core.wire.Tags;
+import io.cutline.cut.Cut;
 import io.cutline.exec.operator.ConciseTable;
 import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
@@ -71,13 +72,29 @@ public record Fragment(
         SAMPLE
     }
 
-    public record Target(UUID index, int epoch, int shards, int maxTerms) {
+    /** @param pin present if the shards are read at a named cut */
+    public record Target(
+            UUID index,
+            int epoch,
+            int shards,
+            int maxTerms,
+            @Added(tag = 0) Optional<UUID> pin) {
+        public Target(UUID index, int epoch, int shards, int maxTerms) {
+            this(index, epoch, shards, maxTerms, Optional.empty());
+        }
+
         public Target(IndexInfo index) {
             this(
                     index.uuid(),
                     index.epoch(),
                     index.settings().shards(),
                     index.settings().maxTermsCount());
+        }
+
+        public Target at(Cut cut) {
+            return cut.name().isEmpty()
+                    ? this
+                    : new Target(index, epoch, shards, maxTerms, cut.name().map(Cut.Name::pin));
         }
     }
 
@@ -115,7 +132,13 @@ public record Fragment(
 
     /** Equal for fragments that differ only in their constants and have about as many keys, and so cost about the same. */
     public int shape() {
-        int shape = Objects.hash(Tags.of(goal), target.index(), scan.columns(), scan.output(), keys);
+        int shape = Objects.hash(
+                Tags.of(goal),
+                target.index(),
+                scan.columns(),
+                scan.output(),
+                keys,
+                target.pin().isPresent());
         for (InMemoryTable table : allTables().toList()) {
             shape = 31 * shape + Integer.numberOfLeadingZeros(table.keyCount()) / 2;
         }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
@@ -43,7 +44,7 @@ final class Readers implements AutoCloseable {
             for (ShardCursor cursor : cursors) {
                 shards.shardAt(target.index(), target.epoch(), cursor.shard(), cursor.cutSeqNo())
                         .ifPresentOrElse(
-                                shard -> readers.open(shard, cursor),
+                                shard -> readers.open(shard, cursor, target.pin()),
                                 () -> readers.refuse(cursor, ScanReply.Reason.NO_TRUSTED_REPLICA));
             }
             return readers;
@@ -69,15 +70,18 @@ final class Readers implements AutoCloseable {
         return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
     }
 
-    private void open(Shard shard, ShardCursor cursor) {
+    private void open(Shard shard, ShardCursor cursor, Optional<UUID> pin) {
         // A follower is usually behind by less than it would take to ask another node.
         while (waits < WAITS_FOR_LAGGING_REPLICA && shard.maxSeqNo() < cursor.cutSeqNo()) {
             waits++;
             LockSupport.parkNanos(WAIT.toNanos());
         }
-        switch (shard.openReader(cursor.cutSeqNo())) {
+        Shard.Opened outcome = pin.isPresent()
+                ? shard.pins().openReader(pin.get(), cursor.cutSeqNo())
+                : shard.openReader(cursor.cutSeqNo());
+        switch (outcome) {
             case Shard.Opened.Ready(var reader) -> {
-                opened.add(new Position(cursor, reader, shard.count()));
+                opened.add(new Position(cursor, reader, pin.isPresent() ? reader.rows() : shard.count()));
                 witnesses.computeIfAbsent(reader.group(), _ -> new Witness(cursor.shard(), shard));
             }
             case Shard.Opened.Behind _ -> refuse(cursor, ScanReply.Reason.BEHIND);

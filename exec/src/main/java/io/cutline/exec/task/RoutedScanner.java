@@ -36,7 +36,7 @@ final class RoutedScanner implements Scanner {
         idsByShard.forEach((shard, own) -> {
             List<ScanSpec.Terms> terms = new ArrayList<>(spec.terms());
             terms.set(list, new ScanSpec.Terms(ids.column(), Vector.of(Type.TEXT, own)));
-            byShard.put(shard, store.scanner(target.index(), spec.withTerms(terms)));
+            byShard.put(shard, ofStore(store, target, spec.withTerms(terms)));
         });
     }
 
@@ -47,7 +47,13 @@ final class RoutedScanner implements Scanner {
                 return new RoutedScanner(store, target, spec, list);
             }
         }
-        return store.scanner(target.index(), spec);
+        return ofStore(store, target, spec);
+    }
+
+    private static Scanner ofStore(ShardStore store, Fragment.Target target, ScanSpec spec) {
+        return target.pin().isPresent()
+                ? store.pinnedScanner(target.index(), spec)
+                : store.scanner(target.index(), spec);
     }
 
     @Override

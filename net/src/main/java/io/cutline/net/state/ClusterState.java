@@ -37,7 +37,8 @@ public record ClusterState(
         @Added(tag = 6) Optional<History> past,
         @Added(tag = 7) List<LastServed> lastServed,
         @Added(tag = 8) List<IndexTemplate> templates,
-        @Added(tag = 20) Map<String, Repository> repositories) {
+        @Added(tag = 20) Map<String, Repository> repositories,
+        @Added(tag = 30) List<NamedCut> namedCuts) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
     private static final int DELETIONS_REMEMBERED = 500;
 
@@ -48,6 +49,7 @@ public record ClusterState(
         deletions = Collections.unmodifiableMap(new TreeMap<>(deletions));
         deleted = List.copyOf(deleted);
         templates = List.copyOf(templates);
+        namedCuts = List.copyOf(namedCuts);
         repositories = Collections.unmodifiableMap(new TreeMap<>(repositories));
         roles = Collections.unmodifiableMap(new TreeMap<>(roles));
         fencing = fencing.filter(fences -> !fences.equals(Fences.NONE));
@@ -68,7 +70,8 @@ public record ClusterState(
                 Optional.empty(),
                 List.of(),
                 List.of(),
-                Map.of());
+                Map.of(),
+                List.of());
     }
 
     /** A state that no group replicates. */
@@ -270,7 +273,8 @@ public record ClusterState(
                 Optional.of(history),
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     public ClusterState withLastServed(List<LastServed> notes) {
@@ -287,7 +291,8 @@ public record ClusterState(
                 past,
                 notes,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     public ClusterState withTemplates(List<IndexTemplate> newTemplates) {
@@ -304,7 +309,26 @@ public record ClusterState(
                 past,
                 lastServed,
                 newTemplates,
-                repositories);
+                repositories,
+                namedCuts);
+    }
+
+    public ClusterState withNamedCuts(List<NamedCut> cuts) {
+        return new ClusterState(
+                version,
+                nodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates,
+                repositories,
+                cuts);
     }
 
     ClusterState withRepositories(Map<String, Repository> registered) {
@@ -321,7 +345,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                registered);
+                registered,
+                namedCuts);
     }
 
     public ClusterState withVoters(GroupInfo voters) {
@@ -338,7 +363,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     public ClusterState withVersion(long newVersion) {
@@ -355,7 +381,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
@@ -372,7 +399,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     /** As {@link #withNodes}, and it remembers the leases of the processes that cease to be listed as up. */
@@ -395,7 +423,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     public ClusterState withEachIndex(UnaryOperator<IndexInfo> change) {
@@ -412,7 +441,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     public ClusterState withFences(Fences fences) {
@@ -429,7 +459,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     /** For metadata that goes on from here although it may have gone further: it may have revoked any right, and listed any process. */
@@ -453,7 +484,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     public ClusterState withIndex(IndexInfo index) {
@@ -472,7 +504,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {
@@ -495,7 +528,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     /**
@@ -518,7 +552,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     /** Without the index of this name, or its deletion. */
@@ -545,7 +580,8 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -569,6 +605,7 @@ public record ClusterState(
                 past,
                 lastServed,
                 templates,
-                repositories);
+                repositories,
+                namedCuts);
     }
 }

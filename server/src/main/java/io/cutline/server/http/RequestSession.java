@@ -45,7 +45,7 @@ public final class RequestSession implements AutoCloseable {
     public void configure(Function<String, Optional<String>> options) {
         // To SET, that means the newest. Here it is more likely an id that the client has lost.
         if (options.apply("cut").filter(String::isEmpty).isPresent()) {
-            throw ErrorCode.BAD_REQUEST.error("\"cut\" must be the id of a cut");
+            throw ErrorCode.BAD_REQUEST.error("\"cut\" must be the id of a cut, or its name");
         }
         SETTINGS.forEach((option, setting) -> options.apply(option).ifPresent(value -> session.set(setting, value)));
     }

@@ -6,6 +6,7 @@ import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
+import io.cutline.cut.named.NamedCuts;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.IndexInfo;
@@ -22,8 +23,10 @@ public final class IndexEndpoints {
     private final Catalog catalog;
     private final Documents documents;
     private final Admin admin;
+    private final NamedCuts namedCuts;
 
-    public IndexEndpoints(Catalog catalog, Documents documents, Admin admin) {
+    public IndexEndpoints(Catalog catalog, Documents documents, Admin admin, NamedCuts namedCuts) {
+        this.namedCuts = namedCuts;
         this.catalog = catalog;
         this.documents = documents;
         this.admin = admin;
@@ -97,6 +100,7 @@ public final class IndexEndpoints {
     private Reply delete(Request request) {
         String name = request.segment("index");
         try {
+            namedCuts.findThoseOf(name).join();
             admin.deleteIndex(name).join();
         } catch (CompletionException e) {
             if (CutlineException.of(e).code() != ErrorCode.INDEX_NOT_FOUND) {

@@ -7,6 +7,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.cut.Cut;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.NamedCut;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.RequestSession;
 import io.cutline.sql.CutReport;
@@ -122,19 +123,32 @@ final class Reading implements AutoCloseable {
     Targets targets(String names, boolean mayBeMissing) {
         try {
             unchecked.add(new Targets(
-                    names, mayBeMissing, request.caller(), catalog.leased().join()));
+                    names,
+                    mayBeMissing,
+                    request.caller(),
+                    atItsCut(catalog.leased().join())));
         } catch (CutlineException e) {
             if (e.code() != ErrorCode.INDEX_NOT_FOUND) {
                 throw e;
             }
             unchecked.add(new Targets(
-                    names, mayBeMissing, request.caller(), catalog.sync().join()));
+                    names,
+                    mayBeMissing,
+                    request.caller(),
+                    atItsCut(catalog.sync().join())));
         }
         if (unchecked.getLast().indices().isEmpty()
                 && request.param("allow_no_indices").equals(Optional.of("false"))) {
             throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", names, "]");
         }
         return unchecked.getLast();
+    }
+
+    private ClusterState atItsCut(ClusterState now) {
+        return request.param("cut")
+                .flatMap(name -> NamedCut.readyAs(name, now))
+                .map(named -> named.laidOver(now))
+                .orElse(now);
     }
 
     void run(Job job) {
@@ -205,9 +219,9 @@ final class Reading implements AutoCloseable {
 
     private void checkTargets(Cut taken) {
         for (Targets targets : unchecked) {
-            ClusterState state = catalog.leased().join();
+            ClusterState state = atItsCut(catalog.leased().join());
             if (state.version() < taken.metadataVersion() && targets.isIndirect()) {
-                state = catalog.sync().join();
+                state = atItsCut(catalog.sync().join());
             }
             if (!targets.holdAt(taken, state)) {
                 throw new Outdated();

@@ -42,7 +42,7 @@ public final class PartsReader implements ShardReader {
         return new PartsReader(new ElementShard(source, nesting), number, theirs, whenClosed);
     }
 
-    /** With those that have been superseded. */
+    @Override
     public long rows() {
         return parts().stream().mapToLong(part -> part.rowsThrough(seqNo)).sum();
     }

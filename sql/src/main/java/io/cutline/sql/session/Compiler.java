@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -44,6 +45,7 @@ final class Compiler {
     }
 
     private final Catalog catalog;
+    private final BooleanSupplier atNamedCut;
     private final BaseTables tables;
     private final Optional<Function<Collection<String>, CompletableFuture<BaseTables>>> withActivity;
     private final PooledCache<String, Compiled> plans;
@@ -52,6 +54,7 @@ final class Compiler {
 
     Compiler(Catalog catalog, ChildPool pool, Supplier<Memory> accounts) {
         this.tables = BaseTables.NONE;
+        this.atNamedCut = () -> false;
         this.withActivity = Optional.empty();
         this.catalog = catalog;
         this.plans = new PooledCache<>(pool, Math.min(pool.limitBytes() / 4 * 3, MAX_CACHE_BYTES));
@@ -61,11 +64,13 @@ final class Compiler {
 
     private Compiler(
             Catalog catalog,
+            BooleanSupplier atNamedCut,
             BaseTables tables,
             Optional<Function<Collection<String>, CompletableFuture<BaseTables>>> withActivity,
             Compiler shared) {
         this.withActivity = withActivity;
         this.tables = tables;
+        this.atNamedCut = atNamedCut;
         this.catalog = catalog;
         this.plans = shared.plans;
         this.planners = shared.planners;
@@ -73,8 +78,9 @@ final class Compiler {
     }
 
     /** The same cache and threads, with another view of the indices. */
-    Compiler over(Catalog view, NodeTables itsTables, ClusterActivity everywhere) {
-        return new Compiler(view, itsTables, Optional.of(names -> itsTables.asking(everywhere, names)), this);
+    Compiler over(Catalog view, BooleanSupplier isAtNamedCut, NodeTables itsTables, ClusterActivity everywhere) {
+        return new Compiler(
+                view, isAtNamedCut, itsTables, Optional.of(names -> itsTables.asking(everywhere, names)), this);
     }
 
     Planned compile(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
@@ -106,6 +112,7 @@ final class Compiler {
         }
         return planning.apply(new Compiler(
                 catalog,
+                atNamedCut,
                 watch.await(withActivity.get().apply(planned.compiled().baseTables())),
                 Optional.empty(),
                 this));
@@ -150,7 +157,9 @@ final class Compiler {
     }
 
     private Planned plan(Shape shape, ClusterState state, CancellationToken watch) {
-        String key = shape.key();
+        // A plan for the aliases and fields of a named cut must not displace that for today's. No zone has an empty
+        // name.
+        String key = atNamedCut.getAsBoolean() ? "0:" + shape.key() : shape.key();
         // It looks again when its turn comes, since many connections send a new query at once.
         Supplier<Compiled> planning =
                 () -> cached(key, shape.zone(), state).orElseGet(() -> planAndKeep(key, shape, state));

@@ -4,24 +4,48 @@ import io.cutline.cut.Cut;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NamedCut;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** One session's view of the metadata. While its transaction holds a cut, the aliases stay as they were. */
+/** One session's view of the metadata. While its transaction holds a cut, the aliases stay as they were. At a named cut, so do the fields. */
 final class HeldAliases implements Catalog {
     private final Catalog current;
 
     /** Null unless they are held. */
     private volatile ClusterState held;
 
+    /** The name by which the held cut was asked for, or "". */
+    private volatile String heldName = "";
+
+    private Supplier<String> askedCut = () -> "";
+
     HeldAliases(Catalog current) {
         this.current = current;
+    }
+
+    /** @param askedCut gives {@code cutline.cut}, on the session's thread */
+    void follow(Supplier<String> askedCut) {
+        this.askedCut = askedCut;
+    }
+
+    /** Its statements then have other plans and other costs than the same text has elsewhere. */
+    boolean isAtNamedCut() {
+        String name = cutName();
+        return !name.isEmpty() && NamedCut.isName(name);
+    }
+
+    private String cutName() {
+        return held == null ? askedCut.get() : heldName;
     }
 
     /** Does nothing if they are held already, or if this node has yet to hear of all that the cut has. */
     void holdWith(Cut cut) {
         ClusterState state = current.state();
         if (held == null && state.version() >= cut.metadataVersion()) {
+            heldName = askedCut.get();
             held = state;
         }
     }
@@ -32,17 +56,19 @@ final class HeldAliases implements Catalog {
 
     @Override
     public ClusterState state() {
-        return asHeld(current.state());
+        return asHeld(current.state(), cutName());
     }
 
     @Override
     public CompletableFuture<ClusterState> sync() {
-        return current.sync().thenApply(this::asHeld);
+        String name = cutName();
+        return current.sync().thenApply(state -> asHeld(state, name));
     }
 
     @Override
     public CompletableFuture<ClusterState> leased() {
-        return current.leased().thenApply(this::asHeld);
+        String name = cutName();
+        return current.leased().thenApply(state -> asHeld(state, name));
     }
 
     @Override
@@ -50,7 +76,11 @@ final class HeldAliases implements Catalog {
         return current.holdsLease();
     }
 
-    private ClusterState asHeld(ClusterState now) {
+    private ClusterState asHeld(ClusterState now, String cutName) {
+        Optional<NamedCut> named = cutName.isEmpty() ? Optional.empty() : NamedCut.readyAs(cutName, now);
+        if (named.isPresent()) {
+            return named.get().laidOver(now);
+        }
         ClusterState then = held;
         if (then == null || then.version() == now.version()) {
             return now;

@@ -30,6 +30,10 @@ final class HeldCut implements AutoCloseable {
         this.expiry = scheduler.schedule(LIFETIME, this::letGo);
     }
 
+    Cut cut() {
+        return lease.cut();
+    }
+
     long id() {
         return lease.cut().id();
     }

@@ -48,6 +48,7 @@ final class Queries implements QueryResult.Owner {
         this.host = host;
         this.settings = settings;
         this.transaction = transaction;
+        host.aliases().follow(() -> settings.get(Setting.CUT));
     }
 
     /** Starts the clock of a statement, which from now on is the one to cancel. */
@@ -147,6 +148,7 @@ final class Queries implements QueryResult.Owner {
             List<Expr.Literal> parameters = bound.params().subList(0, values.size());
             String zone = settings.get(Setting.TIME_ZONE);
             boolean mayBeReplayed = snapshot.report().isPresent()
+                    && snapshot.cut().name().isEmpty()
                     && query.planned().compiled().effects().isEmpty();
             LongConsumer answered = mayBeReplayed
                     ? cpuNanos -> host.recent().note(query.tokens(), parameters, zone, cpuNanos)
@@ -251,6 +253,7 @@ final class Queries implements QueryResult.Owner {
         if (!compiled.aliases().isEmpty() && state.version() < cut.metadataVersion()) {
             state = watch.await(host.catalog().sync().copy());
         }
+        AskedCut.requireUndeleted(cut, state);
         transaction.holdAliases(cut);
         return query.indicesIn(state)
                 .filter(indices -> compiled.aliasedIn(indices) <= cut.metadataVersion())
@@ -281,7 +284,8 @@ final class Queries implements QueryResult.Owner {
         planned.compiled().settings().forEach(name -> params.add(new Expr.Literal(Type.TEXT, settings.get(name))));
         Map<String, IndexInfo> indices = new HashMap<>();
         snapshot.report().ifPresent(cut -> cut.indices().forEach(index -> indices.put(index.name(), index)));
-        boolean cache = settings.get(Setting.CACHE).equals("on");
+        boolean cache = settings.get(Setting.CACHE).equals("on")
+                && snapshot.cut().name().isEmpty();
         var dynamicFilterMode = Engine.DynamicFilterMode.valueOf(
                 settings.get(Setting.DYNAMIC_FILTER_MODE).toUpperCase(Locale.ROOT));
         snapshot.report().ifPresent(settings::noteCut);

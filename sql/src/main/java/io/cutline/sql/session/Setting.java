@@ -19,7 +19,7 @@ enum Setting {
      */
     FRESHNESS("cutline.freshness", "refresh", Syntax.oneOf("refresh", "latest")),
     MIN_CUT("cutline.min_cut", "0", Syntax::cutId),
-    CUT("cutline.cut", "", value -> value.isEmpty() ? value : Syntax.cutId(value)),
+    CUT("cutline.cut", "", AskedCut::canonical),
     MAX_STALENESS("cutline.max_staleness", "30s", Syntax::duration),
     MAX_QUEUE_WAIT("cutline.max_queue_wait", "2s", Syntax::duration),
     IDLE_CURSOR_TIMEOUT("cutline.idle_cursor_timeout", "10min", Syntax::duration),

@@ -43,7 +43,10 @@ public final class SqlService implements Sessions {
                     scheduler,
                     clock,
                     compiler.over(
-                            readable, new NodeTables(cuts, activity, clock, other, List.of(), List.of()), everywhere),
+                            readable,
+                            own::isAtNamedCut,
+                            new NodeTables(cuts, activity, clock, other, List.of(), List.of()),
+                            everywhere),
                     recent,
                     activity,
                     everywhere,

@@ -275,7 +275,10 @@ final class SqlSession implements Session {
         try {
             watch.awaitAdmission(host.engine()
                     .admission()
-                    .enter(Shape.hash(tokens), settings.duration(Setting.MAX_QUEUE_WAIT), host.caller()));
+                    .enter(
+                            Shape.hash(tokens) + (host.aliases().isAtNamedCut() ? 1 : 0),
+                            settings.duration(Setting.MAX_QUEUE_WAIT),
+                            host.caller()));
             return watch.forClient(() -> query.apply(watch));
         } catch (RuntimeException e) {
             failed(tokens, watch, e);

@@ -202,16 +202,17 @@ final class Transaction {
         boolean holds = state != State.NONE
                 && !settings.get(Setting.TRANSACTION_ISOLATION).startsWith("read ");
         if (held == null && !asked.isEmpty()) {
-            HeldCut recalled =
-                    new HeldCut(watch.await(host.cuts().recall(Long.parseLong(asked))), 0, "cut ", host.scheduler());
-            advanceTo(recalled.id());
+            HeldCut recalled = new HeldCut(new AskedCut(asked).lease(host, watch), 0, "cut ", host.scheduler());
+            if (AskedCut.isOfThisHistory(recalled.cut(), host.catalog().state())) {
+                advanceTo(recalled.id());
+            }
             if (!holds) {
                 try (recalled) {
                     return recalled.read(wanted);
                 }
             }
             held = recalled;
-        } else if (!asked.isEmpty() && held.id() != Long.parseLong(asked)) {
+        } else if (!asked.isEmpty() && !new AskedCut(asked).means(held.cut())) {
             throw ErrorCode.ACTIVE_TRANSACTION.error(
                     "cutline.cut names cut ", asked, ", but the transaction already holds cut ", held.id());
         } else if (held == null) {

@@ -1,0 +1,31 @@
+package io.cutline.cut.named;
+
+import io.cutline.cut.Cut;
+import io.cutline.cut.CutLease;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.NamedCut;
+import java.time.InstantSource;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/** A named cut in use. It leases nothing, since the pins keep the rows. Its age goes by wall clocks, as it outlasts every process. */
+public record NamedLease(Cut cut, long ageMillis) implements CutLease {
+    /** A shard is asked for the pin, and not for a number that it may have used again. So the cut holds in later epochs too. */
+    public static NamedLease on(NamedCut named, ClusterState state, InstantSource clock) {
+        Map<UUID, Cut.Numbers> numbers = new LinkedHashMap<>();
+        for (NamedCut.Covered then : named.indices()) {
+            long[] seqNos = then.seqNos().stream().mapToLong(Long::longValue).toArray();
+            then.in(state).ifPresent(now -> numbers.put(now.uuid(), new Cut.Numbers(now.epoch(), seqNos)));
+        }
+        var name = Optional.of(new Cut.Name(named.name(), named.pin()));
+        return new NamedLease(
+                new Cut(named.cutId(), numbers, named.metadataVersion(), List.of(), name),
+                Math.max(0, clock.millis() - named.takenMillis()) + 1);
+    }
+
+    @Override
+    public void close() {}
+}

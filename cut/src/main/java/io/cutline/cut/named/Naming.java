@@ -1,0 +1,162 @@
+package io.cutline.cut.named;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.cut.Cut;
+import io.cutline.cut.CutLease;
+import io.cutline.cut.Cuts;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.CutChange;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NamedCut;
+import io.cutline.shard.Write;
+import io.cutline.shard.Write.Pinning.Step;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Makes one named cut:
+ *
+ * <ol>
+ *   <li>The metadata lists it as being made, so that somebody will tidy up if this node dies.
+ *   <li>Every group logs a hold. From there on its replicas drop nothing, however late they apply the next entry.
+ *   <li>A cut is taken, which is no earlier than the holds.
+ *   <li>Every group fixes its pin at the cut's numbers.
+ *   <li>The metadata lists it as ready.
+ * </ol>
+ *
+ * A cut that was taken earlier is only leased until the holds are applied, so each replica is asked whether that was enough.
+ */
+final class Naming {
+    private static final Duration TIME_TO_TIDY_UP = Duration.ofSeconds(2);
+
+    private final Steps steps;
+    private final PinHost host;
+    private final Cuts cuts;
+    private final InstantSource clock;
+    private final List<IndexInfo> indices;
+    private final NamedCut begun;
+    private final long history;
+
+    Naming(Steps steps, Cuts cuts, InstantSource clock, String name, UUID pin, List<IndexInfo> indices) {
+        this.steps = steps;
+        this.host = steps.host();
+        this.cuts = cuts;
+        this.clock = clock;
+        this.indices = indices;
+        history = host.state().history().id();
+        List<NamedCut.Covered> covered = indices.stream()
+                .map(index -> new NamedCut.Covered(index, List.of()))
+                .toList();
+        begun = new NamedCut(name, pin, NamedCut.Status.MAKING, 0, 0, 0, covered);
+    }
+
+    CompletableFuture<NamedCut> ofThePresent() {
+        long aliasedIn = indices.stream().mapToLong(IndexInfo::aliasedIn).max().orElse(0);
+        var latest = new Cuts.Wanted(indices, 0, true, Duration.ZERO, aliasedIn);
+        return listWhile(() ->
+                steps.log(indices, begun.pin(), Step.HOLD).thenCompose(_ -> holding(cuts.acquire(latest), this::fix)));
+    }
+
+    CompletableFuture<NamedCut> ofEarlier(long cutId) {
+        return holding(cuts.recall(cutId), lease -> {
+            indices.forEach(lease.cut()::seqNos);
+            return listWhile(() -> Steps.all(indices.stream().map(index -> holdAt(lease.cut(), index)))
+                    .thenCompose(_ -> fix(lease)));
+        });
+    }
+
+    private static CompletableFuture<NamedCut> holding(
+            CompletableFuture<CutLease> cut, Function<CutLease, CompletableFuture<NamedCut>> work) {
+        return cut.thenCompose(work).whenComplete((_, _) -> cut.thenAccept(CutLease::close));
+    }
+
+    private CompletableFuture<NamedCut> listWhile(Supplier<CompletableFuture<NamedCut>> pinning) {
+        return host.change(new CutChange.Begin(begun)).thenCompose(_ -> finishAfter(pinning.get()));
+    }
+
+    private CompletableFuture<NamedCut> finishAfter(CompletableFuture<NamedCut> pinned) {
+        return pinned.thenCompose(
+                        made -> host.change(new CutChange.Finish(made, history)).thenApply(_ -> made))
+                .exceptionallyCompose(failure -> steps.awaitAtMost(TIME_TO_TIDY_UP, giveUp())
+                        .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<Void> giveUp() {
+        return host.change(new CutChange.GiveUp(begun.pin()))
+                .thenCompose(_ -> steps.log(indices, begun.pin(), Step.END_HOLD))
+                .thenCompose(_ -> steps.finishDeletion(begun.pin()));
+    }
+
+    private CompletableFuture<Void> holdAt(Cut cut, IndexInfo index) {
+        long[] seqNos = cut.seqNos(index);
+        return host.log(index, shard -> new Write.Pinning(begun.pin(), Step.HOLD, Optional.of(seqNos[shard]), ""))
+                .thenCompose(_ -> host.secure(index, begun.pin()));
+    }
+
+    /** The cut is still wanted after every hold was logged. So any release comes after those, and no pin is fixed after a release. */
+    private CompletableFuture<NamedCut> fix(CutLease lease) {
+        return host.sync().thenCompose(state -> {
+            CutChange.stillWanted(begun, state);
+            NamedCut made = describe(lease, state);
+            return Steps.all(indices.stream().map(index -> fix(made, index, state)))
+                    .thenApply(_ -> made);
+        });
+    }
+
+    private CompletableFuture<Void> fix(NamedCut made, IndexInfo index, ClusterState state) {
+        NamedCut.Covered own = made.covered(index).orElseThrow();
+        String label = new Label(
+                        made.withIndices(List.of(own.at(List.of()))),
+                        indices.size(),
+                        state.ancestry().tip())
+                .encode();
+        return host.log(
+                index,
+                shard -> new Write.Pinning(
+                        made.pin(),
+                        Step.FIX,
+                        Optional.of(own.seqNos().get(shard)),
+                        index.groupOf(shard).firstShard() == shard ? label : ""));
+    }
+
+    /** @param state from after the cut, so it has every field that the cut's rows were parsed for */
+    private NamedCut describe(CutLease lease, ClusterState state) {
+        Cut cut = lease.cut();
+        Set<String> outside = state.indices().values().stream()
+                .filter(index -> begun.covered(index).isEmpty())
+                .flatMap(index -> index.aliases().keySet().stream())
+                .collect(Collectors.toSet());
+        List<NamedCut.Covered> covered = indices.stream()
+                .map(then -> covered(state.requireIndex(then.name()), cut, outside))
+                .toList();
+        return new NamedCut(
+                begun.name(),
+                begun.pin(),
+                NamedCut.Status.READY,
+                cut.id(),
+                cut.metadataVersion(),
+                clock.millis() - lease.ageMillis(),
+                covered);
+    }
+
+    private static NamedCut.Covered covered(IndexInfo index, Cut cut, Set<String> aliasesOfOthers) {
+        if (index.aliasedIn() > cut.metadataVersion()) {
+            throw ErrorCode.CUT_DOES_NOT_COVER.error(
+                    "an alias of index [", index.name(), "] has changed since cut ", cut.id());
+        }
+        List<String> aliases = index.aliases().keySet().stream()
+                .filter(alias -> !aliasesOfOthers.contains(alias))
+                .toList();
+        return new NamedCut.Covered(index, aliases)
+                .at(Arrays.stream(cut.seqNos(index)).boxed().toList());
+    }
+}
