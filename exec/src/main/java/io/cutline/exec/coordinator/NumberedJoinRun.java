@@ -1,6 +1,7 @@
 package io.cutline.exec.coordinator;
 
 import com.google.common.collect.Maps;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.LongVector;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.Context;
@@ -41,6 +42,9 @@ final class NumberedJoinRun {
 
     private static final int MEMBERS_PER_COMPARED_TAG = 8;
 
+    /** A query selects further members early only while it holds less than one part in this many of what it may. */
+    private static final int SHARE_BEFORE_EARLY = 8;
+
     private final NumberedJoin join;
     private final Pipeline pipeline;
     private final PhysicalPlan plan;
@@ -63,6 +67,21 @@ final class NumberedJoinRun {
     boolean answer(Context outer, Sink out) {
         return attempt(outer, context -> {
                     run(selectAll(context), context, out);
+                    return true;
+                })
+                .isPresent();
+    }
+
+    /**
+     * The same for a join of one side, which is a part of a larger one.
+     *
+     * @param selected is run once it has its members
+     */
+    boolean answerAsPart(Optional<EarlySelection> early, Runnable selected, Context outer, Sink out) {
+        return attempt(outer, context -> {
+                    Members members = early.map(EarlySelection::take).orElseGet(() -> select(driver(), context));
+                    selected.run();
+                    run(List.of(members), context, out);
                     return true;
                 })
                 .isPresent();
@@ -101,11 +120,23 @@ final class NumberedJoinRun {
     }
 
     Members select(NumberedSide side, Context context) {
+        return select(side, numbered, context);
+    }
+
+    /** For a join of one side that needs no table. Empty unless the query has memory to spare. */
+    Optional<EarlySelection> selectEarly() {
+        long spareBytes = scans.coordinator().settings().spill().aboveBytes() / SHARE_BEFORE_EARLY;
+        return CpuScheduler.currentTask()
+                .filter(_ -> scans.memory().used() < spareBytes)
+                .map(task -> new EarlySelection(scans, task, (through, context) -> select(driver(), through, context)));
+    }
+
+    private Members select(NumberedSide side, NumberedScans through, Context context) {
         Pipeline.Scan origin = side.origin();
         var whole =
                 new Pipeline.Scan(origin.index(), origin.spec(), origin.keys(), origin.estimate(), Optional.empty());
         var asked = new ByNumbers.Select(side.key(), origin.extent().map(Pipeline.Shards.class::cast));
-        Members members = numbered.select(whole, asked, tableOf(side), context);
+        Members members = through.select(whole, asked, tableOf(side), context);
         int tags = members.values().rows();
         boolean pays =
                 tags <= MOST_COMPARED_TAGS && (scans.isForced() || tags <= members.size() / MEMBERS_PER_COMPARED_TAG);

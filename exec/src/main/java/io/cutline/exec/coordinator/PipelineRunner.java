@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs the pipelines of one physical plan, and fills each table when it is first needed. For the query's own thread. */
@@ -163,23 +164,61 @@ final class PipelineRunner {
         return true;
     }
 
-    /** An export takes a few of its origin's shards at a time, so that it starts at once and holds only their values. */
+    /** An export takes a few of its origin's shards at a time, so that it starts at once and holds only their values, and the next few's. */
     private boolean answersInParts(PartitionedJoin join, Sink out) {
         int shards = scans.shardsOf(join.scan().index());
         int count = (int) Math.min(shards, join.rows() / (double) tasks.rowsEach());
         Sink merge = context.open(join.merge(), out);
         Branch results = new Branch(merge);
-        for (int part = 0; part < count && results.wanted(); part++) {
-            PhysicalPlan task = join.task(
-                    new Pipeline.Shards(shards * part / count, shards * (part + 1) / count), Optional.empty());
-            if (part > 0) {
-                pipelinesOf(task).run(task.answer(), results);
-            } else if (!pipelinesOf(task).answersByNumbers(task.answer(), Optional.empty(), results)) {
-                return false;
+        List<Part> parts = IntStream.range(0, count)
+                .mapToObj(part -> new Pipeline.Shards(shards * part / count, shards * (part + 1) / count))
+                .map(some -> pipelinesOf(join.task(some, Optional.empty())).new Part())
+                .toList();
+        try {
+            for (int part = 0; part < count && results.wanted(); part++) {
+                Runnable selectNext = part + 1 < count ? parts.get(part + 1)::selectEarly : () -> {};
+                if (parts.get(part).answersByNumbers(selectNext, results)) {
+                    continue;
+                } else if (part == 0) {
+                    return false;
+                }
+                parts.get(part).answerByKeys(results);
             }
+        } finally {
+            parts.forEach(Part::dropSelection);
         }
         merge.finish();
         return true;
+    }
+
+    /** This runner's plan, as one part of an export. */
+    private final class Part {
+        private final Pipeline pipeline = physicalPlan.answer();
+        private final Optional<NumberedJoinRun> run = scans.numbered(physicalPlan, pipeline)
+                .filter(join -> join.sides().getFirst().origin().extent().isPresent())
+                .map(join -> runOf(join, pipeline));
+        private Optional<EarlySelection> early = Optional.empty();
+
+        void selectEarly() {
+            early = run.flatMap(NumberedJoinRun::selectEarly);
+        }
+
+        boolean answersByNumbers(Runnable selected, Sink out) {
+            boolean answered = run.isPresent() && run.get().answerAsPart(early, selected, context, out);
+            dropSelection();
+            freeTablesOf(pipeline.steps());
+            return answered;
+        }
+
+        void answerByKeys(Sink out) {
+            runWhole(pipeline, Scans.Reader.PLAIN, out);
+            freeTablesOf(pipeline.steps());
+        }
+
+        void dropSelection() {
+            early.ifPresent(EarlySelection::close);
+            early = Optional.empty();
+        }
     }
 
     private NumberedJoinRun runOf(NumberedJoin join, Pipeline pipeline) {

@@ -187,6 +187,8 @@ final class Scans implements PhysicalPlanner.Counts {
             Context context,
             Reader reader,
             Sink out) {
+        // A task of a divided join was planned on another node.
+        scan.estimate().ifPresent(size -> documents.merge(scan.index(), size.documents(), Math::max));
         new ScanRun(this, scan, steps, context, reader).run(bloomPredicates, out);
     }
 
@@ -211,10 +213,22 @@ final class Scans implements PhysicalPlanner.Counts {
             CpuScheduler.await(ended.exceptionally(_ -> null));
             onTwoThreads = false;
         }
-        if (ended.isCompletedExceptionally() && ended.exceptionNow() instanceof NumberedScans.Declined declined) {
+        resultOf(ended);
+    }
+
+    /** Starts work that needs no table on a further thread of this query. */
+    <T> CompletableFuture<T> aside(Task task, Function<Context, T> work) {
+        var context = new Context(memory, control::checkpoint, _ -> null, Optional.empty());
+        return CompletableFuture.supplyAsync(
+                () -> work.apply(context), start -> coordinator.cpu().start(task, start));
+    }
+
+    <T> T resultOf(CompletableFuture<T> aside) {
+        CpuScheduler.await(aside.exceptionally(_ -> null));
+        if (aside.isCompletedExceptionally() && aside.exceptionNow() instanceof NumberedScans.Declined declined) {
             throw declined;
         }
-        control.await(ended);
+        return control.await(aside);
     }
 
     /** Whether workers could be sent this table. */

@@ -240,17 +240,36 @@ class IndexJoinTest {
         cluster = new TestCluster(folder, TestCluster.SETTINGS.with(KeyNumbering.ON), ProjectionMode.ON);
         load("suppliers", SUPPLIERS, IndexJoinTest::keyOfSupplier);
         load("orders", ORDERS, IndexJoinTest::keyOfOrder);
-        for (String node : TestCluster.NODES) {
-            try (Execution execution = cluster.start(node, count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)))) {
-                assertThat(TestCluster.rows(execution)).hasSize(1);
-            }
-        }
+        joinOnEveryNode();
         cluster.write("suppliers", List.of(cluster.put("suppliers", "new", List.of("supplier-7.example", 1))));
         for (String node : List.of("n0", "n3")) {
             try (Execution execution =
                     cluster.start(node, count(join(Kind.LEFT, scan("orders", 10), scan("suppliers", SUPPLIERS))))) {
                 assertThat(TestCluster.rows(execution)).containsExactly(List.of(30L));
                 assertThat(String.join("\n", execution.analysis())).contains("found by a join index");
+            }
+        }
+    }
+
+    @Test
+    void theTasksOfADividedJoinFindTheirSuppliersByNumbersToo() throws IOException {
+        cluster = new TestCluster(
+                folder, TestCluster.SETTINGS.with(KeyNumbering.ON).withTaskRows(500), ProjectionMode.ON);
+        load("suppliers", SUPPLIERS, IndexJoinTest::keyOfSupplier);
+        load("orders", ORDERS, IndexJoinTest::keyOfOrder);
+        joinOnEveryNode();
+
+        Plan join = join(Kind.LEFT, scan("orders", 1500), scan("suppliers", SUPPLIERS));
+        try (Execution execution = cluster.start("n3", count(join))) {
+            assertThat(TestCluster.rows(execution)).containsExactly(List.of(3000L));
+            assertThat(String.join("\n", execution.analysis())).contains("Task 1 of", "found by a join index");
+        }
+    }
+
+    private void joinOnEveryNode() {
+        for (String node : TestCluster.NODES) {
+            try (Execution join = cluster.start(node, count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)))) {
+                assertThat(TestCluster.rows(join)).hasSize(1);
             }
         }
     }

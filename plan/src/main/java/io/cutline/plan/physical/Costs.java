@@ -25,7 +25,12 @@ final class Costs {
     static final double FILTER_PER_DOCUMENT = 2;
 
     /** A row that a top-N pushdown fetches and joins. */
-    static final double PER_CANDIDATE = 3000;
+    private static final double PER_CANDIDATE = 3000;
+
+    /** One thread joins them while the query waits, where all workers would share other work. So beyond this many they count more. */
+    private static final double MANY_CANDIDATES = 8000;
+
+    private static final double PER_FURTHER_CANDIDATE = 4 * PER_CANDIDATE;
     /** A top-N pushdown looks into every segment and memtable, where a short list of keys reads a few projections. */
     static final double PER_SHARD = 10_000;
 
@@ -71,6 +76,10 @@ final class Costs {
     }
 
     private Costs() {}
+
+    static double ofCandidates(double rows) {
+        return PER_CANDIDATE * rows + PER_FURTHER_CANDIDATE * Math.max(0, rows - MANY_CANDIDATES);
+    }
 
     /** Of a build side with these rows. */
     static double ofTable(double rows, boolean hasTextKey, boolean isLargerIndex) {

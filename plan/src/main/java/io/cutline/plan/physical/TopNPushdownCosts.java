@@ -117,7 +117,7 @@ final class TopNPushdownCosts {
         // The less of the selecting that sketches do, the more depends on estimates and on an even spread of keys.
         double share = Math.min(1, surviving / passing);
         double rows = growth * ((double) wanted + SPARE_ROWS) * ((bloomFiltered ? 3.05 : 3.25) - 2 * share) / share;
-        cost += Costs.PER_CANDIDATE * (rows - (double) wanted)
+        cost += Costs.ofCandidates(rows - (double) wanted)
                 + (!bloomFiltered
                         ? 0
                         : numbered

@@ -1,6 +1,7 @@
 package io.cutline.shard.projection;
 
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.data.Batch;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.ProjectionMode;
@@ -265,8 +266,18 @@ public final class Projections implements AutoCloseable {
         return joined.values().stream()
                 .filter(demand -> demand.learner.origin().equals(origin))
                 .flatMap(demand -> demand.keeper.projection().stream())
-                .flatMap(kept -> kept.slabs().homes().locate(() -> kept.ids().find(keys)).stream())
+                .flatMap(kept -> kept.slabs().homes().locate(() -> findOnIdleCores(keys, kept.ids())).stream())
                 .findFirst();
+    }
+
+    private static int[] findOnIdleCores(Vector keys, KeyIds ids) {
+        int[] found = new int[keys.size()];
+        CpuScheduler.forEach(Math.ceilDiv(found.length, Batch.TARGET_ROWS), piece -> {
+            int from = piece * Batch.TARGET_ROWS;
+            int[] some = ids.find(keys.slice(from, Math.min(found.length, from + Batch.TARGET_ROWS)));
+            System.arraycopy(some, 0, found, from, some.length);
+        });
+        return found;
     }
 
     /** As {@link JoinIndices#notice}. */

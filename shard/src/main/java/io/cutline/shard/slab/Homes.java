@@ -1,5 +1,6 @@
 package io.cutline.shard.slab;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.lucene.internal.hppc.LongIntHashMap;
+import org.apache.lucene.internal.hppc.IntHashSet;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
@@ -25,6 +26,9 @@ import org.apache.lucene.util.ArrayUtil;
  */
 public final class Homes {
     public static final int NONE = -1;
+
+    /** Every join that has a new number waits for the lock, so it is held for only so many keys at a time. */
+    private static final int LISTED_AT_ONCE = 2048;
 
     private final int shards;
     private final int slotBits;
@@ -307,36 +311,48 @@ public final class Homes {
     private Optional<List<LongStream.Builder>> listAll(int[] ids, List<LearntNumbers> layout) {
         List<LongStream.Builder> found =
                 Stream.generate(LongStream::builder).limit(shards).toList();
-        LongIntHashMap seen = new LongIntHashMap(ids.length);
-        // This also fetches each home, so that the lock is not held for the cache misses.
+        IntHashSet seen = new IntHashSet(ids.length);
         int[] rows = IntStream.range(0, ids.length)
-                .filter(row -> ids[row] != KeyIds.NONE && seen.putIfAbsent(ids[row], of(ids[row])))
+                .filter(row -> ids[row] != KeyIds.NONE && seen.add(ids[row]))
                 .toArray();
-        synchronized (this) {
-            if (!layout.equals(layout())) {
+        for (int from = 0; from <= rows.length; from += LISTED_AT_ONCE) {
+            CpuScheduler.checkpoint();
+            if (!list(
+                    ids, Arrays.copyOfRange(rows, from, Math.min(rows.length, from + LISTED_AT_ONCE)), layout, found)) {
                 return Optional.empty();
-            }
-            layout.forEach(this::place);
-            for (int row : rows) {
-                list(ids[row], row, found);
             }
         }
         return Optional.of(found);
     }
 
-    private void list(int id, int row, List<LongStream.Builder> byShard) {
-        int home = of(id);
-        if (home != NONE && slotOf(home) >= slots(slabOf(home)).base()) {
-            long number = (long) slotOf(home) - slots(slabOf(home)).base();
-            byShard.get(slabOf(home)).add(number << Integer.SIZE | row);
+    /** Each step is taken for all the rows in a loop of its own, where the cache misses overlap. */
+    private synchronized boolean list(
+            int[] ids, int[] rows, List<LearntNumbers> layout, List<LongStream.Builder> byShard) {
+        if (!layout.equals(layout())) {
+            return false;
         }
-        for (int shard = 0; shard < shards && aliased.get(id); shard++) {
-            LongStream.Builder own = byShard.get(shard);
-            slots(shard).visitAliases(id, number -> {
-                own.add((long) number << Integer.SIZE | row);
-                return true;
-            });
+        layout.forEach(this::place);
+        int[] own = new int[rows.length];
+        Arrays.setAll(own, i -> of(ids[rows[i]]));
+        for (int i = 0; i < rows.length; i++) {
+            int home = own[i];
+            if (home != NONE && slotOf(home) >= slots(slabOf(home)).base()) {
+                long number = (long) slotOf(home) - slots(slabOf(home)).base();
+                byShard.get(slabOf(home)).add(number << Integer.SIZE | rows[i]);
+            }
         }
+        int[] withAliases =
+                Arrays.stream(rows).filter(row -> aliased.get(ids[row])).toArray();
+        for (int shard = 0; shard < shards; shard++) {
+            LongStream.Builder numbers = byShard.get(shard);
+            for (int row : withAliases) {
+                slots(shard).visitAliases(ids[row], number -> {
+                    numbers.add((long) number << Integer.SIZE | row);
+                    return true;
+                });
+            }
+        }
+        return true;
     }
 
     private static NumberSet setOf(Extent extent, LongStream numbersAndRows) {

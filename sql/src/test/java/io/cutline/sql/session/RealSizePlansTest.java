@@ -1,0 +1,179 @@
+package io.cutline.sql.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.expr.Expr;
+import io.cutline.exec.Engine;
+import io.cutline.plan.physical.Binding;
+import io.cutline.plan.physical.ColumnStatistics;
+import io.cutline.plan.physical.Estimate;
+import io.cutline.plan.physical.NumberedJoin;
+import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.PhysicalPlanner;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.Replanner;
+import io.cutline.plan.physical.TopNPushdown;
+import io.cutline.shard.ScanSpec;
+import io.cutline.sql.Session;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Plans for 4 billion orders on 16 sets of nodes, where a join by text takes a hundred times as long as one by numbers. Each
+ * coordinator has samples of its own, so no chance in those may lead to one.
+ */
+class RealSizePlansTest {
+    private static final String JOIN = " FROM orders o JOIN suppliers s ON o.domain = s.domain ";
+    private static final String CHOSEN = " s.country = 'DE' AND s.rating >= 4 ";
+    private static final String RECENT = " o.created_at >= '2024-06-01' ";
+
+    /** So few may be fetched, to find their buyers by key. */
+    private static final int FEW_ORDERS = 20_000;
+
+    private static final Map<String, Estimate> INDICES = Map.of(
+            "orders", new Estimate(4e9, 4e9, 480),
+            "suppliers", new Estimate(6e7, 6e7, 64),
+            "buyers", new Estimate(2e7, 2e7, 8));
+
+    /** One node's samples. */
+    private static final class Coordinator implements PhysicalPlanner.Counts {
+        private static final int SAMPLED = 16_384;
+
+        final Map<String, Double> passing = new HashMap<>(Map.of("buyers", 1 / 3.0));
+        private final Map<List<String>, ColumnStatistics> statistics = new HashMap<>();
+        private final SplittableRandom random;
+
+        Coordinator(long seed) {
+            random = new SplittableRandom(seed);
+        }
+
+        double joinedOrders() {
+            return INDICES.get("orders").rows() * passing.get("orders") * passing.get("suppliers");
+        }
+
+        double between(double least, double most) {
+            return least * Math.pow(most / least, random.nextDouble());
+        }
+
+        @Override
+        public Estimate estimate(String index, ScanSpec scan) {
+            Estimate all = INDICES.get(index);
+            double share = scan.filter().equals(Expr.TRUE) ? 1 : passing.get(index);
+            return new Estimate(share * all.rows(), all.documents(), all.shards());
+        }
+
+        @Override
+        public ColumnStatistics statistics(String index, Column column, double documents) {
+            boolean domain = column.name().equals("domain");
+            double keys = column.name().equals("buyer_id") ? 2e7 : domain ? 6e7 : 50;
+            double power = !index.equals("orders") ? 1 : domain ? 0.1 : 0.3;
+            return statistics.computeIfAbsent(List.of(index, column.name()), _ -> {
+                LongStream values = random.doubles().mapToLong(u ->
+                        (long) Math.pow(1 + u * (Math.pow(keys, power) - 1), 1 / power));
+                return ColumnStatistics.ofSample(
+                        (keys == documents ? values.distinct() : values)
+                                .limit(SAMPLED)
+                                .toArray(),
+                        0,
+                        documents);
+            });
+        }
+
+        @Override
+        public int workers(String index) {
+            return index.equals("buyers") ? 8 : 16;
+        }
+
+        @Override
+        public boolean mayNumber() {
+            return true;
+        }
+    }
+
+    /** For any share of the suppliers up to an eighth, and for shares of the orders between these. */
+    private static void assertEveryPlan(
+            String sql, double leastOrders, double mostOrders, BiPredicate<PhysicalPlan, Coordinator> isGood) {
+        FakeNode node = new FakeNode();
+        try (Session session = node.service().open(Map.of())) {
+            session.run(sql).next();
+        }
+        Engine.Query query = node.queries.getLast();
+        List<Map<String, Double>> bad = new ArrayList<>();
+        for (int seed = 0; seed < 48; seed++) {
+            Coordinator counts = new Coordinator(seed);
+            for (int run = 0; run < 20; run++) {
+                counts.passing.put("suppliers", counts.between(1e-4, 0.125));
+                counts.passing.put("orders", counts.between(leastOrders, mostOrders));
+                if (!isGood.test(
+                        new Replanner(query.plan(), new Binding(query.params(), 0), counts, false).current(), counts)) {
+                    bad.add(Map.copyOf(counts.passing));
+                }
+            }
+        }
+        assertThat(bad).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT s.category, sum(o.amount_cents)" + JOIN + "WHERE" + CHOSEN + "AND" + RECENT + "GROUP BY 1",
+                "SELECT s.domain, sum(o.amount_cents)" + JOIN
+                        + "WHERE s.verified AND o.status = 'open' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20",
+                "SELECT count(*)" + JOIN + "WHERE match(s.name, 'word') AND o.status <> 'cancelled'",
+                "SELECT b.region, sum(o.amount_cents)" + JOIN
+                        + "JOIN buyers b ON o.buyer_id = b.buyer_id WHERE b.tier = 'gold' AND" + CHOSEN + "AND" + RECENT
+                        + "GROUP BY 1",
+                "SELECT count(*) FROM suppliers s WHERE s.country = 'DE' AND NOT EXISTS (SELECT FROM orders o WHERE o.domain = s.domain AND"
+                        + RECENT + ")"
+            })
+    void theSuppliersDriveAndEveryTableGoesAsNumbers(String sql) {
+        assertEveryPlan(
+                sql,
+                0.005,
+                1,
+                (plan, counts) -> NumberedJoin.of(plan, plan.answer(), counts)
+                                .filter(join ->
+                                        join.sides().size() == plan.tables().size()
+                                                && join.sides()
+                                                        .getFirst()
+                                                        .origin()
+                                                        .index()
+                                                        .equals("suppliers"))
+                                .isPresent()
+                        || (plan.tables().size() > 1 && counts.joinedOrders() < FEW_ORDERS));
+    }
+
+    @Test
+    void theOrdersOfOneBuyerDrive() {
+        assertEveryPlan(
+                "SELECT o._id, s.name FROM orders o LEFT JOIN suppliers s ON o.domain = s.domain WHERE o.buyer_id = 1",
+                1e-8,
+                1.5e-3,
+                (plan, _) -> plan.answer().source() instanceof Pipeline.Scan scan
+                        && scan.index().equals("suppliers")
+                        && !scan.keys().isEmpty());
+    }
+
+    /** One thread joins the candidates, so many would be slow however little CPU they took in all. */
+    @Test
+    void theNewestOrdersComeFromFewCandidatesAndNeverFromTheWholeJoin() {
+        assertEveryPlan(
+                "SELECT o._id, s.name" + JOIN + "WHERE" + CHOSEN + "ORDER BY o.created_at DESC, o._id, s._id LIMIT 100",
+                1,
+                1,
+                (plan, counts) -> plan.answer().source() instanceof TopNPushdown top
+                        ? top.tries().getFirst().rows() < 25_000
+                                && (top.tries().size() > 1
+                                        || top.tries().getFirst().bloomFiltered())
+                        : counts.passing.get("suppliers") < 5e-4);
+    }
+}
