@@ -112,6 +112,8 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Spellers spellers = new Spellers(host.transport(), host.catalog(), questions);
         spellers.serve(host.shards(), host.store().numberings(), cpu);
         host.store().joinIndices().learnFrom(spellers);
+        new Twins(host.transport(), host.catalog(), host.store().joinIndices().readiness())
+                .serve(host.scheduler(), cpu.executor(Priority.NORMAL));
         host.transport()
                 .serve(
                         JoinTask.RUN,

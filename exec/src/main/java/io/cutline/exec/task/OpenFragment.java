@@ -236,4 +236,8 @@ final class OpenFragment {
         return bound.updateAndGet(
                 known -> known == null || (Values.compare(offered, known) > 0) == descending ? offered : known);
     }
+
+    boolean isWarming() {
+        return store.joinIndices().readiness().isWarming(fragment.target().index());
+    }
 }

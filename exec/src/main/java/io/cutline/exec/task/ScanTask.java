@@ -94,7 +94,7 @@ final class ScanTask {
         try (memory) {
             ShardBatch first = new ShardBatch(readers.opened()).furthestBehind();
             Scanner.Sharing sharing = first.sharing(fragment);
-            if (sharing == Scanner.Sharing.NONE_YET && request.mayDecline()) {
+            if (request.mayDecline() && (sharing == Scanner.Sharing.NONE_YET || fragment.isWarming())) {
                 return Optional.of(declined(stopwatch));
             }
             projected = sharing == Scanner.Sharing.GROUP || sharing == Scanner.Sharing.NODE;

@@ -2,6 +2,7 @@ package io.cutline.server.rest;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
+import io.cutline.core.data.Column;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.net.state.Admin;
@@ -12,17 +13,24 @@ import io.cutline.net.state.NodeInfo;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.join.ProjectionState;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
 
-/** Tables of shards, nodes, indices and this node's settings. */
+/** Tables of shards, nodes, indices, and this node's settings and projections. */
 public final class CatEndpoints {
     private final Admin admin;
+    private final JoinIndices joinIndices;
 
-    public CatEndpoints(Admin admin) {
+    public CatEndpoints(Admin admin, JoinIndices joinIndices) {
         this.admin = admin;
+        this.joinIndices = joinIndices;
     }
 
     public void addTo(Router router) {
@@ -31,6 +39,44 @@ public final class CatEndpoints {
         router.forAnyUser().add("GET", "/_cat/nodes", this::nodes, CatTable.PARAMS);
         router.forAnyUser().add("GET", "/_cat/indices", this::indices, CatTable.PARAMS);
         router.needing(Right.MONITOR).add("GET", "/_cat/settings", CatEndpoints::settings, CatTable.PARAMS);
+        router.needing(Right.MONITOR).add("GET", "/_cat/projections", this::projections, CatTable.PARAMS);
+    }
+
+    private Reply projections(Request request) {
+        Map<UUID, String> names = admin.health().join().state().indices().values().stream()
+                .collect(Collectors.toMap(IndexInfo::uuid, IndexInfo::name));
+        CatTable table = new CatTable(
+                "index",
+                "key",
+                "joined_to",
+                "state",
+                "columns",
+                "lacking",
+                "off_heap_bytes",
+                "heap_bytes",
+                "saved_bytes",
+                "problem");
+        for (ProjectionState each : joinIndices.states()) {
+            table.add(
+                    names.get(each.index()),
+                    each.key().name(),
+                    each.origin()
+                            .map(origin -> names.get(origin.index()) + "."
+                                    + origin.key().name())
+                            .orElse(null),
+                    each.stage().name().toLowerCase(Locale.ROOT),
+                    namesOf(each.columns()),
+                    namesOf(each.lacking()),
+                    each.offHeapBytes(),
+                    each.heapBytes(),
+                    each.savedBytes(),
+                    each.problem().orElse(null));
+        }
+        return table.toReply(request);
+    }
+
+    private static String namesOf(List<Column> columns) {
+        return columns.stream().map(Column::name).sorted().collect(Collectors.joining(","));
     }
 
     private static Reply settings(Request request) {

@@ -13,6 +13,12 @@ public final class CachedColumn {
     /** Sorting a column costs about as much as scanning it so many times. */
     private static final int SCANS_PER_SORT = 8;
 
+    /** Reading one row's keyword from a segment costs about as much as reading the codes of this many in turn. */
+    public static final int ROWS_PER_KEYWORD = 8;
+
+    /** Keywords that are read one by one get their codes once that would have paid within so many ticks. */
+    private static final int TICKS_TO_REPAY = 120;
+
     private final ColumnCache cache;
     private final SharedField field;
     private final ColumnSource source;
@@ -26,6 +32,12 @@ public final class CachedColumn {
 
     private volatile long usedAtTick;
     private volatile long postingsUsedAtTick;
+
+    /** Unlike a use, building it ahead of need does not count. */
+    private volatile long scannedAtTick = Long.MIN_VALUE;
+
+    private final AtomicLong singleReads = new AtomicLong();
+    private volatile long countedSinceTick;
     private final AtomicLong avoidableRows = new AtomicLong();
     private boolean codesWereShed;
     private boolean postingsWereShed;
@@ -43,6 +55,44 @@ public final class CachedColumn {
 
     /** Codes for at least the first {@code rows} rows, or null if this text has none. */
     public Codes codes(int rows) {
+        if (scannedAtTick != cache.tick()) {
+            scannedAtTick = cache.tick();
+        }
+        return load(rows);
+    }
+
+    /** As {@link #codes}, for a scan that gives only so many scattered rows' keywords. Null if those are sooner read one by one. */
+    public Codes codesForFew(int rows, int reads) {
+        if (!PartColumns.isLarge(source) || field.dictionary() == null || !source.hasManyKeywords(field.column())) {
+            return codes(rows);
+        }
+        if (cache.tick() - countedSinceTick > TICKS_TO_REPAY) {
+            countedSinceTick = cache.tick();
+            singleReads.set(0);
+        }
+        return ROWS_PER_KEYWORD * singleReads.addAndGet(reads) >= source.rows()
+                ? codes(rows)
+                : peek(rows, field.dictionary());
+    }
+
+    /** Builds it ahead of need. */
+    void warm(boolean withPostings) {
+        if (withPostings) {
+            postings(source.rows());
+        } else if (!field.column().type().isArray()) {
+            load(source.rows());
+        }
+    }
+
+    boolean hasPostings() {
+        return postings != null;
+    }
+
+    long scannedAtTick() {
+        return scannedAtTick;
+    }
+
+    private Codes load(int rows) {
         touch();
         Codes known = codes;
         if (known == null || known.size() < rows) {

@@ -275,6 +275,12 @@ public final class ColumnCache {
         return columnBytes.get() + offHeapBytes() > budgetBytes / SPARE_SHARE;
     }
 
+    /** Whether there is room for more of the columns that scans are known to need. */
+    boolean hasRoomToWarm() {
+        long allowance = heap.allowanceBytes();
+        return bytes() < allowance - allowance / 4 || offHeapCache.hasRoomFor(budgetBytes / SPECULATIVE_SHARE);
+    }
+
     /** Lets a second pass. */
     public void advance() {
         long now = tick.incrementAndGet();

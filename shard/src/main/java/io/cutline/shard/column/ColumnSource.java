@@ -17,6 +17,11 @@ public interface ColumnSource {
      */
     boolean load(Column column, int rows, Codes.Builder into) throws IOException;
 
+    /** Whether a keyword has so many different values here that loading it is mostly the work of looking those up. */
+    default boolean hasManyKeywords(Column column) {
+        return false;
+    }
+
     /** The cached columns of one of the tables that its rows are, as in {@link Column#nesting}. */
     default PartColumns columnsOf(List<String> nesting) {
         throw new UnsupportedOperationException("these rows hold no elements");

@@ -61,7 +61,7 @@ public final class Dictionary implements TextDictionary {
         entitledBytes = mostBytes;
     }
 
-    synchronized long bytes() {
+    public synchronized long bytes() {
         return bytes;
     }
 

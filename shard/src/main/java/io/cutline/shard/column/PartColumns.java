@@ -5,9 +5,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** The cached columns of one memtable or segment. A scan comes here for every part, so they are found by position. */
 public final class PartColumns {
+    /** A segment with so many rows builds ahead of need only the columns that were in use for such rows, and not all that scans ask for. */
+    private static final int LARGE_ROWS = 1 << 18;
+
+    private static final int TICKS_IN_USE = 600;
+
     private final ColumnCache cache;
     private final ColumnSource source;
     private volatile CachedColumn[] bySlot = {};
@@ -34,16 +40,34 @@ public final class PartColumns {
     /** Builds what scans of the index have asked for, so that none of them has to. */
     public void warm(UUID index) {
         for (SharedField field : cache.askedFields(index)) {
-            (field.column().isNested() ? source.columnsOf(field.column().nesting()) : this).warm(field);
+            if (field.column().isNested()) {
+                source.columnsOf(field.column().nesting()).get(field).warm(field.wantsPostings());
+            } else if (!isLarge(source)) {
+                get(field).warm(field.wantsPostings());
+            }
         }
     }
 
-    private void warm(SharedField field) {
-        if (field.wantsPostings()) {
-            get(field).postings(source.rows());
-        } else if (!field.column().type().isArray()) {
-            get(field).codes(source.rows());
-        }
+    static boolean isLarge(ColumnSource source) {
+        return source.isSealed() && source.rows() >= LARGE_ROWS;
+    }
+
+    /** 0 unless it is of a large segment. */
+    int largeRows() {
+        return isLarge(source) ? source.rows() : 0;
+    }
+
+    /** Has a large segment build what is cached of one that was merged into it. */
+    public void takeAfter(PartColumns merged) {
+        merged.cached()
+                .filter(old -> isLarge(source)
+                        && (old.scannedAtTick() > cache.tick() - TICKS_IN_USE
+                                || !source.hasManyKeywords(old.field().column())))
+                .forEach(old -> get(old.field()).warm(old.hasPostings()));
+    }
+
+    Stream<CachedColumn> cached() {
+        return Arrays.stream(bySlot).filter(column -> column != null && column.cachedRows() > 0);
     }
 
     /** Takes the columns of its rows' elements, which leave the cache with its own. */

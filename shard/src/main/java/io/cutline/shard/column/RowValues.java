@@ -7,6 +7,11 @@ public interface RowValues {
     /** Null for text that has no codes here. */
     CodeReader codes(SharedField field);
 
+    /** The same, but also null for text that is sooner read without codes for these rows. */
+    default CodeReader codesFor(SharedField field, int[] rows, int count) {
+        return codes(field);
+    }
+
     /**
      * Reads a text column without codes, for rows in the order that a scan found them, into {@code into} from {@code offset}.
      *

@@ -92,6 +92,11 @@ public final class SharedField {
         learntAt(tick, Math.max(1, learntKeys));
     }
 
+    /** Whether a join index has been by it. */
+    boolean isJoined() {
+        return learntAtTick >= 0;
+    }
+
     long keysLearntSince(long tick) {
         return learntAtTick >= tick ? learntKeys : 0;
     }

@@ -36,6 +36,14 @@ public interface JoinIndices {
     /** Says that these numbers exist, so that the join indices that follow the origin learn them in the background. */
     default void notice(Origin origin, List<Extent> extents) {}
 
+    default Readiness readiness() {
+        return Readiness.NONE;
+    }
+
+    default List<ProjectionState> states() {
+        return List.of();
+    }
+
     /** Until this is called, every join declines. */
     default void learnFrom(NumberSource source) {}
 

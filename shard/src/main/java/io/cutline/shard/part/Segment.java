@@ -17,8 +17,10 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -43,6 +45,9 @@ public final class Segment extends Part {
     /** What seeking one term costs, in terms read in order. */
     private static final int SEEK_COST = 8;
 
+    private static final int ROWS_PER_KEYWORD_OF_MANY = 16;
+
+    private final Map<String, Integer> keywordCounts = new ConcurrentHashMap<>();
     private final SegmentReader reader;
     private final boolean isOlder;
     private final int rows;
@@ -270,6 +275,20 @@ public final class Segment extends Part {
     @Override
     public boolean hasTerms(String column) {
         return !column.equals(Column.SOURCE.name()) && isStoredByRow(column);
+    }
+
+    @Override
+    public boolean hasManyKeywords(Column column) {
+        return keywordCounts.computeIfAbsent(column.name(), this::countKeywords) > rows / ROWS_PER_KEYWORD_OF_MANY;
+    }
+
+    private int countKeywords(String column) {
+        try {
+            SortedDocValues values = reader.getSortedDocValues(SegmentLayout.nameOf(column));
+            return values == null ? 0 : values.getValueCount();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static boolean isId(String column) {

@@ -3,10 +3,14 @@ package io.cutline.shard.projection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.data.Column;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.SharedField;
+import io.cutline.shard.join.ProjectionState;
+import io.cutline.shard.join.Wishes;
+import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import java.time.Duration;
@@ -19,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,10 +58,13 @@ final class Demand {
     /** A scan is worth sending elsewhere if it costs one cache miss for this many of {@link Workshop#manyRows}. */
     private static final int MANY_ROWS_PER_MISS = 16;
 
-    /** A build that scans wait for takes a thread for so many rows, and up to half the cores. */
+    /** Extents that are older may name epochs that have ended. */
+    private static final int TICKS_TOLD = 5;
+
+    /** A build that scans wait for takes a thread for so many rows. It leaves half the cores, or for a join index only one. */
     private static final int ROWS_PER_THREAD = 1 << 20;
 
-    private static final int MOST_THREADS = 8;
+    private static final int MOST_THREADS = 16;
 
     // In {@link ProjectionMode#RANDOM}.
     private static final int SCANS_PER_DROP = 16;
@@ -96,6 +104,11 @@ final class Demand {
     /** Counts how often the projection has been dropped, which gives up any work on it. */
     private final AtomicInteger drops = new AtomicInteger();
 
+    /** What the joins of a large one last named. */
+    private final Map<Learner, List<Extent>> named = new ConcurrentHashMap<>();
+
+    private volatile long namedAtTick;
+
     private long chargedBytes;
     private final AtomicLong served = new AtomicLong();
     private final long firstAskedAtTick;
@@ -120,6 +133,59 @@ final class Demand {
         askedAtTick = workshop.tick();
         wanted.ask(need.fields(), need.filtered(), links);
         scansSinceBuild.addAndGet(scans);
+    }
+
+    void noteNamed(List<Learner> learners, List<List<Extent>> extents) {
+        for (int i = 0; large && i < learners.size(); i++) {
+            named.put(learners.get(i), extents.get(i));
+            namedAtTick = workshop.tick();
+        }
+    }
+
+    /** Empty unless this node's own joins have just asked for it, and it is large. */
+    Optional<Wishes.Join> wish() {
+        named.keySet()
+                .removeIf(other -> !other.equals(learner) && !wanted.links().contains(other));
+        return named.containsKey(learner) && workshop.tick() - namedAtTick < TICKS_TOLD
+                ? Optional.of(wanted.wish(learner, Map.copyOf(named)))
+                : Optional.empty();
+    }
+
+    void adopt(List<SharedField> fields, List<SharedField> filtered, List<Learner> links) {
+        askedAtTick = workshop.tick();
+        wanted.adopt(fields, filtered, links);
+        scansSinceBuild.incrementAndGet();
+    }
+
+    ProjectionState state(long savedBytes) {
+        List<Column> held = keeper.projection().stream()
+                .flatMap(kept -> kept.members().stream().limit(1))
+                .flatMap(member -> member.columns().stream())
+                .map(column -> column.field().column())
+                .toList();
+        ProjectionState.Stage stage = keeper.serves()
+                ? ProjectionState.Stage.READY
+                : learner != null && learner.isStarting() && !learner.isFull()
+                        ? ProjectionState.Stage.LEARNING
+                        : working.isLocked() ? ProjectionState.Stage.BUILDING : ProjectionState.Stage.WAITING;
+        return new ProjectionState(
+                index,
+                key.column(),
+                Optional.ofNullable(learner).map(Learner::origin),
+                stage,
+                held,
+                wanted.fields().stream()
+                        .map(SharedField::column)
+                        .filter(column -> !held.contains(column))
+                        .toList(),
+                keeper.offHeapBytes(),
+                keeper.projection().map(Projection::heapBytes).orElse(0L)
+                        + Stream.concat(Stream.ofNullable(learner), wanted.links().stream())
+                                .mapToLong(Learner::heapBytes)
+                                .sum()
+                        + (key.dictionary() == null ? 0 : key.dictionary().bytes()),
+                learner == null ? 0 : savedBytes,
+                learner != null && learner.isFull() ? Optional.of("has no heap for its keys") : keeper.problem());
     }
 
     boolean isLarge() {
@@ -347,9 +413,12 @@ final class Demand {
         });
     }
 
-    private static int threadsFor(long rows) {
+    private int threadsFor(long rows) {
+        int cores = Runtime.getRuntime().availableProcessors();
         return Math.clamp(
-                rows / ROWS_PER_THREAD, 1, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS));
+                rows / ROWS_PER_THREAD,
+                1,
+                Math.clamp(learner != null && large ? cores - 1 : cores / 2, 1, MOST_THREADS));
     }
 
     private boolean isWorthBuilding(long rows) {

@@ -67,6 +67,7 @@ final class Keeper {
     private final BooleanSupplier evict;
 
     private volatile Projection projection;
+    private volatile String problem;
 
     /** By step. One that fails does not hold up the others. */
     private final AtomicLongArray nextTryTicks = new AtomicLongArray(Step.values().length);
@@ -97,6 +98,10 @@ final class Keeper {
         if (old != null) {
             old.close();
         }
+    }
+
+    Optional<String> problem() {
+        return Optional.ofNullable(problem);
     }
 
     /** Whether builds are waiting after a failure. */
@@ -176,6 +181,7 @@ final class Keeper {
             if (wasDropped(before)) {
                 return;
             }
+            problem = "failed: " + e;
             LOG.warn("Could not build a projection by {}", key.column(), e);
         }
         rest(step, TICKS_AFTER_FAILURE * (1 + (workshop.tick() - startTick) / 4));
@@ -192,6 +198,7 @@ final class Keeper {
     }
 
     private void warn(String what) {
+        problem = what;
         LOG.atLevel(learner == null ? Level.DEBUG : Level.WARN)
                 .log(
                         "A projection by {} {}. It takes {} MB, all take {} of the {} MB that they may, and {} MB of heap can be lent to sort a slab",
@@ -209,6 +216,7 @@ final class Keeper {
 
     /** Copies the rows that it lacks. */
     void build(ToLongFunction<LiveShard> start, Crew crew) {
+        problem = wanted.refusesAny(wanted.fields()) ? problem : null;
         long startTick = workshop.tick();
         List<LiveShard> shards = workshop.shardsOf(index, key);
         List<Stored> columns = wanted.columns();

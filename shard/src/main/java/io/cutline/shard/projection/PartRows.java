@@ -26,9 +26,6 @@ record PartRows(SharedField key, KeyIds ids) {
 
     private static final int SPARE_TEXT_BYTES = 256 << 10;
 
-    /** Reading one row's keyword from a segment costs about as much as reading the codes of this many in turn. */
-    private static final int ROWS_PER_KEYWORD = 8;
-
     /**
      * Adds those of a part's rows from one up to another that are wanted. The member loses each column that cannot be copied.
      *
@@ -166,8 +163,9 @@ record PartRows(SharedField key, KeyIds ids) {
         if (!Stored.hasCodes(key.column())) {
             return null;
         }
-        boolean few =
-                ids.dictionary() != null && part instanceof Segment && (long) ROWS_PER_KEYWORD * reads < part.rows();
+        boolean few = ids.dictionary() != null
+                && part instanceof Segment
+                && (long) CachedColumn.ROWS_PER_KEYWORD * reads < part.rows();
         return few
                 ? part.columns().get(key).peek(rows, ids.dictionary())
                 : codes(part, new Stored(key, ids.dictionary()), rows, reads);

@@ -2,6 +2,7 @@ package io.cutline.shard.projection;
 
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.ProjectionMode;
@@ -13,6 +14,8 @@ import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.NumberSource;
 import io.cutline.shard.join.Origin;
+import io.cutline.shard.join.ProjectionState;
+import io.cutline.shard.join.Wishes;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.part.LiveShard;
@@ -21,6 +24,7 @@ import io.cutline.shard.slab.KeyIds;
 import io.cutline.shard.slab.LearntNumbers;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -110,7 +115,7 @@ public final class Projections implements AutoCloseable {
 
     /** A join index serves lists of its keys too. A projection that they had before serves on until it is built. */
     private Optional<Demand> demand(List<ShardReader> readers, Need need) {
-        if (isRestoring(readers)) {
+        if (isRestoring(indexOf(readers))) {
             return Optional.empty();
         }
         Demand own = plain.get(need.key());
@@ -172,8 +177,55 @@ public final class Projections implements AutoCloseable {
         return saved.map(SavedJoins::areReady).orElse(true);
     }
 
-    private boolean isRestoring(List<ShardReader> readers) {
-        return saved.isPresent() && saved.get().isRestoring(indexOf(readers));
+    /** Whether the index's join indices are on their way from their files. */
+    public boolean isRestoring(UUID index) {
+        return saved.isPresent() && saved.get().isRestoring(index);
+    }
+
+    private boolean mayJoin(UUID index) {
+        return mode() != ProjectionMode.OFF
+                && source != null
+                && !closed
+                && learners.size() < MOST_KEYS
+                && !isRestoring(index);
+    }
+
+    /** Whether one of the index's join indices is yet to be built. */
+    public boolean isPending(UUID index) {
+        return joined.values().stream().anyMatch(demand -> demand.index.equals(index) && demand.isPending());
+    }
+
+    public List<Wishes.Join> wishes(UUID index) {
+        return joined.values().stream()
+                .filter(demand -> demand.index.equals(index))
+                .flatMap(demand -> demand.wish().stream())
+                .toList();
+    }
+
+    /** As {@link io.cutline.shard.join.Readiness#prepareFor}. */
+    public void prepareFor(UUID index, Wishes.Join wish) {
+        if (!mayJoin(index)) {
+            return;
+        }
+        Function<Column, SharedField> fields = column -> workshop.cache().field(index, column);
+        List<Learner> all = new ArrayList<>();
+        for (Wishes.Key key : wish.keys()) {
+            SharedField field = fields.apply(key.column());
+            all.add(learner(field, key.origin(), () -> new KeyIds(field, workshop.cache())));
+            all.getLast().notice(key.extents());
+        }
+        joinIndex(index, all.getFirst())
+                .adopt(
+                        wish.read().stream().map(fields).toList(),
+                        wish.filtered().stream().map(fields).toList(),
+                        all.subList(1, all.size()));
+    }
+
+    public List<ProjectionState> states() {
+        return demands()
+                .map(demand -> demand.state(
+                        saved.map(files -> files.bytesOf(demand.index)).orElse(0L)))
+                .toList();
     }
 
     /** Those that are saved, which the ones of nested tables are not. */
@@ -198,11 +250,7 @@ public final class Projections implements AutoCloseable {
      */
     public Optional<List<Learnt>> prepare(
             List<ShardReader> readers, Need need, List<IndexJoin> joins, List<SharedField> keys) {
-        if (mode() == ProjectionMode.OFF
-                || source == null
-                || closed
-                || learners.size() >= MOST_KEYS
-                || isRestoring(readers)) {
+        if (!mayJoin(indexOf(readers))) {
             return Optional.empty();
         }
         List<Learner> all = IntStream.range(0, joins.size())
@@ -218,6 +266,7 @@ public final class Projections implements AutoCloseable {
         List<List<Extent>> extents = joins.stream()
                 .map(join -> join.sets().stream().map(NumberSet::extent).toList())
                 .toList();
+        demand.noteNamed(all, extents);
         List<Learnt> learnt = IntStream.range(0, joins.size())
                 .mapToObj(i -> new Learnt(all.get(i), all.get(i).notice(extents.get(i))))
                 .toList();

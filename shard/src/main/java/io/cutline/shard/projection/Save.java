@@ -12,7 +12,6 @@ import io.cutline.shard.slab.SlabImage;
 import io.cutline.shard.slab.Stored;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,9 +26,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
 
 /** One writing of an index's join indices to their folder. What has not changed since the last keeps its file. For one thread. */
 final class Save implements AutoCloseable {
@@ -38,8 +39,13 @@ final class Save implements AutoCloseable {
     /** A dictionary only grows, so of pieces of this many values only the last is written again. */
     static final int PIECE_VALUES = 1 << 18;
 
-    /** A save leaves at least one part in this many of the disk free. */
-    private static final int FREE_SHARE = 10;
+    /** A save leaves this much of the disk to logs, merges and numberings, or so many times its own size if that is less. */
+    private static final long SPARE_BYTES = 2L << 30;
+
+    private static final int SPARE_FACTOR = 10;
+
+    /** In place of the bounds of a content that is a whole run. */
+    private static final int RUN = -1;
 
     /** Names what a file holds: this part of something that never changes there. */
     record Content(Object identity, int from, int to) {}
@@ -78,11 +84,11 @@ final class Save implements AutoCloseable {
                             .filter(_ -> withRows)
                             .ifPresent(kept -> take(demand, kept, shards)));
         }
-        requireRoom();
         List<Learner> learners = demands.stream()
                 .flatMap(demand -> Stream.concat(Stream.of(demand.learner), demand.wanted.links().stream()))
                 .distinct()
                 .toList();
+        requireRoom(learners);
         List<SavedIndex.Join> joins = new ArrayList<>();
         for (Demand demand : demands) {
             joins.add(write(demand, learners));
@@ -136,26 +142,58 @@ final class Save implements AutoCloseable {
         }
     }
 
-    private void requireRoom() throws IOException {
-        long bytes = images.stream()
-                .flatMap(image -> image.slabs().stream())
-                .filter(slab -> !earlier.containsKey(contentOf(slab)))
-                .mapToLong(SlabImage::runBytes)
-                .sum();
-        FileStore disk = Files.getFileStore(folder);
-        if (disk.getUsableSpace() - 2 * bytes < Math.min(FREE_SHARE * bytes, disk.getTotalSpace() / FREE_SHARE)) {
-            throw new IOException("the disk has too little room for " + (bytes >> 20) + " MB");
+    /** Where there is no room for the new runs beside those that they replace, the last save is given up first. */
+    private void requireRoom(List<Learner> learners) throws IOException {
+        List<SlabImage> slabs =
+                images.stream().flatMap(image -> image.slabs().stream()).toList();
+        long bytes = slabs.stream()
+                        .filter(slab -> !isSaved(contentOf(slab)))
+                        .mapToLong(SlabImage::runBytes)
+                        .sum()
+                + (earlier.isEmpty()
+                        ? learners.stream().mapToLong(Save::bytesOf).sum()
+                        : 0);
+        long needed = bytes + spareBytes(bytes);
+        if (folder.toFile().getUsableSpace() < needed) {
+            Set<Content> current = slabs.stream().map(Save::contentOf).collect(Collectors.toSet());
+            List<Path> replaced = earlier.keySet().stream()
+                    .filter(content -> content.to() == RUN && !current.contains(content))
+                    .map(content -> folder.resolve(earlier.get(content)))
+                    .toList();
+            if (folder.toFile().getUsableSpace()
+                            + replaced.stream()
+                                    .mapToLong(file -> file.toFile().length())
+                                    .sum()
+                    < needed) {
+                throw new IOException("the disk has too little room for " + (bytes >> 20) + " MB");
+            }
+            Files.deleteIfExists(folder.resolve(CONTENTS));
+            IOUtils.deleteFilesIfExist(replaced);
         }
     }
 
+    /** What should stay free beside saved files of this size. */
+    static long spareBytes(long savedBytes) {
+        return Math.min(SPARE_BYTES, SPARE_FACTOR * savedBytes);
+    }
+
+    /** About what its files take. Hash tables are not saved. */
+    private static long bytesOf(Learner learner) {
+        Dictionary keys = learner.ids().dictionary();
+        return (learner.heapBytes() + (keys == null ? 0 : keys.bytes())) / 4 * 3;
+    }
+
+    private boolean isSaved(Content content) {
+        return earlier.containsKey(content) && Files.exists(folder.resolve(earlier.get(content)));
+    }
+
     static Content contentOf(SlabImage slab) {
-        return new Content(slab.runIdentity(), 0, 0);
+        return new Content(slab.runIdentity(), RUN, RUN);
     }
 
     private String file(Content content, IOSupplier<String> write) throws IOException {
         if (!files.containsKey(content)) {
-            String old = earlier.get(content);
-            files.put(content, old != null && Files.exists(folder.resolve(old)) ? old : write.get());
+            files.put(content, isSaved(content) ? earlier.get(content) : write.get());
         }
         return files.get(content);
     }

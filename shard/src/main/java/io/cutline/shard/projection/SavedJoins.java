@@ -2,6 +2,7 @@ package io.cutline.shard.projection;
 
 import io.cutline.core.cpu.Deferrable;
 import io.cutline.shard.ProjectionMode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,6 +97,12 @@ final class SavedJoins implements AutoCloseable {
         return own != null && own.isRestoring();
     }
 
+    /** What the index's files take of the disk. */
+    long bytesOf(UUID index) {
+        OfIndex own = byIndex.get(index);
+        return own == null ? 0 : own.bytes;
+    }
+
     boolean areReady() {
         return byIndex.values().stream().noneMatch(OfIndex::isRestoring);
     }
@@ -140,6 +147,7 @@ final class SavedJoins implements AutoCloseable {
 
         private volatile State state;
         private volatile Restore restore;
+        private volatile long bytes;
         private volatile Map<Save.Content, String> files = Map.of();
 
         private long activeAtTick = workshop.tick();
@@ -204,6 +212,10 @@ final class SavedJoins implements AutoCloseable {
         }
 
         private synchronized void finished() {
+            bytes = Stream.ofNullable(folder.toFile().listFiles())
+                    .flatMap(Stream::of)
+                    .mapToLong(File::length)
+                    .sum();
             state = restore != null ? State.READ : State.IDLE;
             waiting.forEach(Runnable::run);
             waiting.clear();
@@ -235,7 +247,11 @@ final class SavedJoins implements AutoCloseable {
         synchronized void maintain() {
             shards.removeIf(open -> open.shard().isClosed());
             List<Demand> demands = projections.joinIndicesOf(index);
-            if (state == State.IDLE && !demands.isEmpty()) {
+            if (state == State.IDLE && bytes > 0 && root.toFile().getUsableSpace() < Save.spareBytes(bytes) / 8 * 5) {
+                LOG.warn("The disk is nearly full, so the join indices in {} are deleted from it", folder);
+                files = Map.of();
+                start(State.SAVING, workshop.helper(), () -> IOUtils.rm(folder));
+            } else if (state == State.IDLE && !demands.isEmpty()) {
                 activeAtTick = workshop.tick();
                 saveIfDue(demands);
             } else if (isUnused() && Files.exists(folder)) {

@@ -2,6 +2,8 @@ package io.cutline.shard.projection;
 
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.SharedField;
+import io.cutline.shard.join.Wishes;
+import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.slab.Aids;
 import io.cutline.shard.slab.Stored;
 import java.util.Collection;
@@ -12,10 +14,14 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The columns that scans have asked of one projection, and how each is best held. Thread-safe. */
 final class WantedColumns {
     private static final int TICKS_REFUSED = 600;
+
+    /** Other nodes are told of what was asked for within so many ticks. */
+    private static final int TICKS_TOLD = 120;
 
     private final ColumnCache cache;
 
@@ -40,6 +46,31 @@ final class WantedColumns {
         note(read, fields, now);
         note(filtered, compared, now);
         note(linked, links, now);
+    }
+
+    /** As {@link #ask}, for another node's scans. They count as too long ago to be told back. */
+    void adopt(Collection<SharedField> fields, Collection<SharedField> compared, Collection<Learner> links) {
+        long then = cache.tick() - TICKS_TOLD;
+        fields.forEach(field -> read.merge(field, then, Math::max));
+        compared.forEach(field -> filtered.merge(field, then, Math::max));
+        links.forEach(link -> linked.merge(link, then, Math::max));
+    }
+
+    /** @param extents those that joins last named, by their learner */
+    Wishes.Join wish(Learner driving, Map<Learner, List<Extent>> extents) {
+        return new Wishes.Join(
+                Stream.concat(Stream.of(driving), lately(linked).filter(extents::containsKey))
+                        .map(learner ->
+                                new Wishes.Key(learner.field().column(), learner.origin(), extents.get(learner)))
+                        .toList(),
+                lately(read).map(SharedField::column).toList(),
+                lately(filtered).map(SharedField::column).toList());
+    }
+
+    private <T> Stream<T> lately(Map<T, Long> ticks) {
+        return ticks.entrySet().stream()
+                .filter(asked -> cache.tick() - asked.getValue() < TICKS_TOLD)
+                .map(Map.Entry::getKey);
     }
 
     private static <T> void note(Map<T, Long> ticks, Collection<T> asked, Long now) {

@@ -157,9 +157,9 @@ final class BatchBuilder {
         int add(RowValues slice, int[] picked, int from, int count, int offset) {
             if (given != null) {
                 source = given.from(from);
-            } else if (!slice.equals(current)) {
+            } else if (source == null || !slice.equals(current)) {
                 current = slice;
-                source = type.isArray() ? null : slice.codes(field);
+                source = type.isArray() ? null : slice.codesFor(field, picked, count);
             }
             if (type.storage() != Type.Storage.OBJECT) {
                 codes = ArrayUtil.grow(codes, offset + count);

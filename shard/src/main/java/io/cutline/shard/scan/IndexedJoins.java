@@ -9,6 +9,8 @@ import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.JoinScanner;
 import io.cutline.shard.join.NumberSource;
 import io.cutline.shard.join.Origin;
+import io.cutline.shard.join.ProjectionState;
+import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Numberings;
@@ -22,11 +24,14 @@ import java.util.function.BiConsumer;
 /** A store's projections, as join indices. */
 public final class IndexedJoins implements JoinIndices {
     private final Projections projections;
+    private final Readiness readiness;
     private final ColumnCache cache;
     private final BiConsumer<UUID, ScanSpec> checkTerms;
 
-    public IndexedJoins(Projections projections, ColumnCache cache, BiConsumer<UUID, ScanSpec> checkTerms) {
+    public IndexedJoins(
+            Projections projections, Readiness readiness, ColumnCache cache, BiConsumer<UUID, ScanSpec> checkTerms) {
         this.projections = projections;
+        this.readiness = readiness;
         this.cache = cache;
         this.checkTerms = checkTerms;
     }
@@ -65,5 +70,15 @@ public final class IndexedJoins implements JoinIndices {
     @Override
     public void learnFrom(NumberSource source) {
         projections.learnFrom(source);
+    }
+
+    @Override
+    public Readiness readiness() {
+        return readiness;
+    }
+
+    @Override
+    public List<ProjectionState> states() {
+        return projections.states();
     }
 }

@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.column.CachedColumn;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.RowValues;
@@ -45,6 +46,12 @@ record Slice(Part part, int from, int to, long seqNo) implements RowValues {
     @Override
     public Codes codes(SharedField field) {
         return part.columns().get(field).codes(to);
+    }
+
+    @Override
+    public Codes codesFor(SharedField field, int[] rows, int count) {
+        boolean dense = count >= Scan.RUN_ROWS / 2 && rows[count - 1] - rows[0] < CachedColumn.ROWS_PER_KEYWORD * count;
+        return dense ? codes(field) : part.columns().get(field).codesForFew(to, count);
     }
 
     @Override

@@ -17,6 +17,11 @@ interface Background extends AutoCloseable {
     /** For columns and projections. Queries are slow without them, so they wait behind no merge. */
     void build(Runnable task);
 
+    /** For the columns of large segments, on every core, and so that no projection waits behind them. */
+    default void warm(Runnable task) {
+        build(task);
+    }
+
     /** The clock by which pauses pass. */
     long nanoTime();
 

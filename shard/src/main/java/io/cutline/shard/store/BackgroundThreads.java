@@ -22,6 +22,8 @@ final class BackgroundThreads implements Background {
     private final ExecutorService wideFlushes = pool("shard-flush-wide-");
     private final ExecutorService merges = pool("shard-merge-");
     private final ExecutorService builds = pool("shard-build-");
+    private final ExecutorService warming =
+            pool("shard-warm-", Runtime.getRuntime().availableProcessors());
 
     BackgroundThreads(CpuScheduler cpu, LongSupplier nanoTime) {
         this.cpu = cpu;
@@ -55,6 +57,11 @@ final class BackgroundThreads implements Background {
     }
 
     @Override
+    public void warm(Runnable task) {
+        warming.execute(task);
+    }
+
+    @Override
     public long nanoTime() {
         return System.nanoTime();
     }
@@ -76,10 +83,14 @@ final class BackgroundThreads implements Background {
         wideFlushes.shutdown();
         merges.shutdown();
         builds.shutdown();
+        warming.shutdown();
     }
 
     private static ExecutorService pool(String name) {
-        int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+        return pool(name, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4));
+    }
+
+    private static ExecutorService pool(String name, int threads) {
         // Work that arrives after closing is for shards that are closed too.
         return new ScheduledThreadPoolExecutor(
                 threads, Thread.ofPlatform().name(name, 0).daemon().factory(), (_, _) -> {});

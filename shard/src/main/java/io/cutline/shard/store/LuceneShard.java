@@ -54,6 +54,8 @@ final class LuceneShard implements Shard, LiveShard {
     private final EpochFiles epochFiles;
     private final ShardNumberings numberings;
     private final AtomicBoolean flushQueued = new AtomicBoolean();
+    private final AtomicBoolean warmQueued = new AtomicBoolean();
+    private volatile boolean cold;
     private final AtomicInteger rooms = new AtomicInteger();
     private final Semaphore mergeSlots = new Semaphore(MERGES_AT_ONCE);
     private final Object charging = new Object();
@@ -278,7 +280,38 @@ final class LuceneShard implements Shard, LiveShard {
         workshop.numberings().add(numberings);
         if (!writer.openedAt().warmSet().isEmpty()) {
             inBackground(workshop.background()::build, this::warm, () -> {});
+            warmTo(WarmSet.depthsIn(writer.openedAt().warmSet()), true);
         }
+    }
+
+    /** Builds the columns of its large segments in the background, unless it is already at that. */
+    void warmTo(List<WarmSet.Depth> depths, boolean first) {
+        if (!depths.isEmpty() && warmQueued.compareAndSet(false, true)) {
+            cold = first;
+            inBackground(
+                    workshop.background()::warm,
+                    () -> state.acquire().map(View::withoutMemtables).ifPresent(view -> {
+                        try {
+                            WarmSet.warm(
+                                    workshop.cache(), settings.index(), view.segmentColumns(), depths, () -> !closed);
+                        } finally {
+                            view.release();
+                        }
+                    }),
+                    () -> {
+                        cold = false;
+                        warmQueued.set(false);
+                    });
+        }
+    }
+
+    /** Whether it has yet to build the columns that its large segments had when it was last open. */
+    boolean isCold() {
+        return cold;
+    }
+
+    List<WarmSet.Depth> depthsScannedSince(long tick) {
+        return WarmSet.depthsOf(state.segmentColumns(), tick);
     }
 
     private void warm() {

@@ -49,6 +49,7 @@ public final class LuceneShardStore implements ShardStore {
     private final IOFunction<Path, Directory> disk;
     private final Background background;
     private final Projections projections;
+    private final LargeIndices large;
     private final AtomicBoolean maintaining = new AtomicBoolean();
     private final Set<LuceneShard> shards = ConcurrentHashMap.newKeySet();
     private final Map<UUID, Integer> maxTermsCounts = new ConcurrentHashMap<>();
@@ -107,6 +108,7 @@ public final class LuceneShardStore implements ShardStore {
                 background::flush,
                 new Projections.Builders(background::whenIdle, background::build),
                 nanoTime);
+        large = new LargeIndices(projections, cache, limits.manyRows());
         this.disk = disk;
         this.background = background;
         background.everySecond(this::tick);
@@ -197,7 +199,7 @@ public final class LuceneShardStore implements ShardStore {
 
     @Override
     public JoinIndices joinIndices() {
-        return new IndexedJoins(projections, workshop.cache(), this::checkTerms);
+        return new IndexedJoins(projections, large, workshop.cache(), this::checkTerms);
     }
 
     ColumnCache columns() {
@@ -252,6 +254,7 @@ public final class LuceneShardStore implements ShardStore {
     private void tick() {
         forgetClosed();
         shards.forEach(LuceneShard::tick);
+        large.findAmong(shards);
         workshop.cache().advance();
         if (maintaining.compareAndSet(false, true)) {
             background.build(this::maintainCaches);

@@ -124,7 +124,11 @@ final class SegmentWriter implements Closeable {
 
     private void prepareMerged(LeafReader written) throws IOException {
         if (merges.approve((SegmentReader) written)) {
-            segmentOf(written);
+            Segment merged = segmentOf(written);
+            segments.values().stream()
+                    .filter(old -> old.seqNos().min() <= merged.seqNos().max()
+                            && merged.seqNos().min() <= old.seqNos().max())
+                    .forEach(old -> merged.columns().takeAfter(old.columns()));
         }
     }
 
@@ -141,7 +145,10 @@ final class SegmentWriter implements Closeable {
     }
 
     String warmSet() {
-        return WarmSet.of(cache, settings.index());
+        return WarmSet.of(
+                cache,
+                settings.index(),
+                segments.values().stream().map(Segment::columns).toList());
     }
 
     /** Writes it as one segment or more, once it is this shard's turn. Rows that no reader from the floor up sees are left out. */

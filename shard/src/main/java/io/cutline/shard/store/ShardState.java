@@ -8,6 +8,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.PartColumns;
 import io.cutline.shard.document.DocumentParser;
 import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.Memtable;
@@ -76,6 +77,10 @@ final class ShardState {
             bytes += memtable.bytes();
         }
         return new MemtableMemory.Held(bytes, wideBytes);
+    }
+
+    List<PartColumns> segmentColumns() {
+        return view.segmentColumns();
     }
 
     long rewrittenBytes() {

@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.column.PartColumns;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Newest;
 import io.cutline.shard.part.Part;
@@ -44,6 +45,10 @@ record View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memta
 
     Set<String> segmentNames() {
         return segments.stream().map(Segment::name).collect(Collectors.toSet());
+    }
+
+    List<PartColumns> segmentColumns() {
+        return segments.stream().map(Segment::columns).toList();
     }
 
     List<Memtable> frozenMemtables() {

@@ -20,6 +20,7 @@ import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.NumberSource;
+import io.cutline.shard.join.Readiness;
 import io.cutline.shard.join.Totaller;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberSet;
@@ -241,7 +242,7 @@ final class JoinIndexBenchmark {
     }
 
     private Optional<Morsels> open(ScanSpec spec, List<IndexJoin> joins, List<ShardReader> readers) {
-        return new IndexedJoins(projections, workshop.cache(), (_, _) -> {})
+        return new IndexedJoins(projections, Readiness.NONE, workshop.cache(), (_, _) -> {})
                 .scanner(INDEX, spec, joins, _ -> {})
                 .open(readers, 0, joins.getFirst().size(), _ -> {});
     }

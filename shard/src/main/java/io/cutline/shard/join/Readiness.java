@@ -1,0 +1,22 @@
+package io.cutline.shard.join;
+
+import java.util.List;
+import java.util.UUID;
+
+/** How the replicas of large indices stay ready to stand in for one another. Thread-safe. */
+public interface Readiness {
+    Readiness NONE = new Readiness() {};
+
+    /** For each large index that queries have read in the last seconds. */
+    default List<Wishes> wishes() {
+        return List.of();
+    }
+
+    /** Sets about building what another node's queries have asked for. That does not make them this node's own wishes. */
+    default void prepareFor(Wishes wishes) {}
+
+    /** Whether scans of a large index are slow here for now, since its shards have just opened and lack what they had in memory. */
+    default boolean isWarming(UUID index) {
+        return false;
+    }
+}
