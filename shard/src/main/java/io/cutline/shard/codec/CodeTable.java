@@ -1,5 +1,6 @@
 package io.cutline.shard.codec;
 
+import io.cutline.shard.column.Packing;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataInput;
@@ -14,7 +15,7 @@ final class CodeTable {
     private static final int LENGTH_BITS = 11;
     static final int LONGEST_PIECE = (1 << LENGTH_BITS) - 1;
 
-    private static final int QUICK_BITS = 10;
+    private static final int MOST_QUICK_BITS = 13;
 
     /** A short piece is copied as two longs, so buffers have this much to spare. */
     private static final int SLACK = 2 * Long.BYTES;
@@ -26,7 +27,9 @@ final class CodeTable {
     private final int[] offsets = new int[Huffman.WIDEST + 1];
 
     /** By a code's first bits, the least width that it can have. */
-    private final byte[] leastWidths = new byte[1 << QUICK_BITS];
+    private final byte[] leastWidths;
+
+    private final int quickBits;
 
     /** For each, where it starts in the spellings, its length, and a bit that says whether it is a word. */
     private final int[] pieces;
@@ -59,8 +62,10 @@ final class CodeTable {
             limits[width] = limits[width - 1] + ((long) count << (Huffman.WIDEST - width));
             symbols += count;
         }
+        quickBits = Math.min(MOST_QUICK_BITS, Packing.bitsFor(symbols) + 1);
+        leastWidths = new byte[1 << quickBits];
         for (int bits = 0, width = 1; bits < leastWidths.length; bits++) {
-            width = widthOf((long) bits << (Huffman.WIDEST - QUICK_BITS), width);
+            width = widthOf((long) bits << (Huffman.WIDEST - quickBits), width);
             leastWidths[bits] = (byte) width;
         }
         pieces = new int[symbols];
@@ -99,7 +104,7 @@ final class CodeTable {
         long window = 0;
         int good = 0;
         for (long bit = fromBit; bit < toBit; ) {
-            int width = widthOf(window >>> Integer.SIZE, leastWidths[(int) (window >>> (Long.SIZE - QUICK_BITS))]);
+            int width = widthOf(window >>> Integer.SIZE, leastWidths[(int) (window >>> (Long.SIZE - quickBits))]);
             if (width > good) {
                 window = BitWriter.read(file, bit);
                 good = BitWriter.BITS_READ;

@@ -51,6 +51,7 @@ public final class ColumnCache {
     private final AtomicLong dictionaryRoomBytes;
     private final AtomicLong columnBytes = new AtomicLong();
     private final AtomicLong projectionBytes = new AtomicLong();
+    private final AtomicLong joinIndexExpectedUntil = new AtomicLong();
     private final AtomicLong lentBytes = new AtomicLong();
     private final Set<CachedColumn> columns = ConcurrentHashMap.newKeySet();
     private final Map<FieldName, SharedField> fields = new ConcurrentHashMap<>();
@@ -279,6 +280,15 @@ public final class ColumnCache {
     boolean hasRoomToWarm() {
         long allowance = heap.allowanceBytes();
         return bytes() < allowance - allowance / 4 || offHeapCache.hasRoomFor(budgetBytes / SPECULATIVE_SHARE);
+    }
+
+    /** Says that joins will soon go by numbers, in so many ticks at most. What they ask for until then is not worth a large build. */
+    public void expectJoinIndex(int ticks) {
+        joinIndexExpectedUntil.accumulateAndGet(tick() + ticks, Math::max);
+    }
+
+    public boolean expectsJoinIndex() {
+        return tick() < joinIndexExpectedUntil.get();
     }
 
     /** Lets a second pass. */

@@ -28,8 +28,8 @@ public final class Dictionary implements TextDictionary {
     private static final int MOST_STRINGS = 1 << 17;
 
     private static final int MOST_VALUES = 1 << 29;
-    /** Its end, its hash and two slots, in arrays that are two thirds used. */
-    private static final int BYTES_PER_ENTRY = 24;
+    /** Its end, its hash and up to three slots, in arrays that have some room to spare. */
+    private static final int BYTES_PER_ENTRY = 20;
 
     private static final int BYTES_PER_STRING = 40;
     /** It stops at this many times the room that is left, so that one field of unique values cannot starve the rest. */
@@ -47,6 +47,13 @@ public final class Dictionary implements TextDictionary {
     private volatile int[] table = new int[128];
     private volatile int size;
     private volatile int longest;
+    private int added;
+    private long unchargedBytes;
+
+    /** Keeps the compiler from dropping the reads that only fetch. */
+    @SuppressWarnings("unused")
+    private int fetchedSlots;
+
     private long bytes;
     private boolean retired;
     private volatile long entitledBytes;
@@ -127,46 +134,66 @@ public final class Dictionary implements TextDictionary {
         BytesRefBuilder[] some = new BytesRefBuilder[Math.min(AT_ONCE, codes.length)];
         Arrays.setAll(some, _ -> new BytesRefBuilder());
         int[] fetched = new int[AT_ONCE];
+        int[] seeded = new int[some.length];
         for (int from = 0; from < codes.length; from += AT_ONCE) {
             int to = Math.min(codes.length, from + AT_ONCE);
             for (int i = from; i < to; i++) {
                 some[i - from].copyBytes(source.next());
                 codes[i] = seededHash(some[i - from].get());
+                seeded[i - from] = codes[i];
             }
             guess(codes, from, to, fetched);
-            if (!confirmOrAdd(some, codes, from, to)) {
+            if (!confirm(some, codes, from, to, fetched) && !addMissing(some, seeded, fetched, codes, from, to)) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean confirmOrAdd(BytesRefBuilder[] some, int[] codes, int from, int to) {
+    /** Says whether all the guesses were right. For each other value it writes {@link #NONE}, and its hash code. */
+    private boolean confirm(BytesRefBuilder[] some, int[] codes, int from, int to, int[] hashCodes) {
         boolean allKnown = true;
         for (int i = from; i < to; i++) {
             if (codes[i] == NONE || !values.equals(codes[i], some[i - from].get())) {
                 codes[i] = NONE;
+                hashCodes[i - from] = hashOf(some[i - from].get());
                 allKnown = false;
             }
         }
-        return allKnown || addMissing(some, codes, from, to);
+        return allKnown;
     }
 
-    /** Takes the lock once for them all, which matters when several threads fill one dictionary. */
-    private synchronized boolean addMissing(BytesRefBuilder[] some, int[] codes, int from, int to) {
+    /** Takes the lock once for them all, and hashes nothing under it, which matters when several threads fill one dictionary. */
+    private synchronized boolean addMissing(
+            BytesRefBuilder[] some, int[] seeded, int[] hashCodes, int[] codes, int from, int to) {
         for (int i = from; i < to; i++) {
-            codes[i] = codes[i] == NONE ? add(some[i - from].get()) : codes[i];
+            codes[i] = codes[i] == NONE ? add(some[i - from].get(), seeded[i - from], hashCodes[i - from]) : codes[i];
             if (codes[i] == NONE) {
+                publish();
                 return false;
             }
         }
+        publish();
         return true;
+    }
+
+    private synchronized int addOne(BytesRef value) {
+        int code = add(value, seededHash(value), hashOf(value));
+        publish();
+        return code;
+    }
+
+    /** Each such write waits for the ones before it, so it is done once for many values. */
+    private void publish() {
+        charge(unchargedBytes);
+        unchargedBytes = 0;
+        size = added;
     }
 
     /** The value's code, which is added if it is new and there is room. It has no unpaired surrogate. */
     public int intern(String value) {
         int code = find(value);
-        return code == NONE ? add(new BytesRef(value)) : code;
+        return code == NONE ? addOne(new BytesRef(value)) : code;
     }
 
     /** Replaces each hash by some code with its fingerprint, and fetches that code's value. {@link #NONE} only if the value is absent. */
@@ -227,43 +254,76 @@ public final class Dictionary implements TextDictionary {
         Hashing.insert(slots, hash, fingerprint(hash, slots.length - 1) | code);
     }
 
-    private synchronized int add(BytesRef value) {
-        int hash = seededHash(value);
-        int present = probe(table, size, hash, code -> values.equals(code, value));
+    /** Under the lock. */
+    private int add(BytesRef value, int hash, int hashCode) {
+        int code = added;
+        int present = probe(table, code, hash, other -> values.equals(other, value));
         if (present != NONE
                 || retired
-                || size == MOST_VALUES
-                || bytes >= Math.max(entitledBytes, MAX_SHARE * roomBytes.get())) {
+                || code == MOST_VALUES
+                || bytes + unchargedBytes >= Math.max(entitledBytes, MAX_SHARE * (roomBytes.get() - unchargedBytes))) {
             return present;
         }
-        int code = size;
-        if (code == hashes.length) {
-            grow();
+        if (code == hashes.length || slotsFor(code + 1) > table.length) {
+            growFor(code + 1);
         }
         values.add(code, value);
-        hashes[code] = hashOf(value);
-        long more = (long) BYTES_PER_ENTRY + value.length;
+        hashes[code] = hashCode;
+        unchargedBytes += BYTES_PER_ENTRY + value.length;
         if (code < MOST_STRINGS) {
             strings[code] = new String(value.bytes, value.offset, value.length, StandardCharsets.UTF_8);
-            more += BYTES_PER_STRING + value.length;
+            unchargedBytes += BYTES_PER_STRING + value.length;
         }
         insert(table, hash, code);
-        charge(more);
-        longest = Math.max(longest, value.length);
-        size = code + 1;
-        return code;
+        if (value.length > longest) {
+            longest = value.length;
+        }
+        return added++;
     }
 
-    private void grow() {
-        if (size < MOST_STRINGS) {
-            strings = Arrays.copyOf(strings, 2 * size);
+    /** Fingerprints make a fuller table cheap to pass through, so a large one is let fill to three quarters. */
+    private static int slotsFor(int count) {
+        return 2
+                * Integer.highestOneBit(
+                        count + (count <= MOST_STRINGS ? count : Math.max(MOST_STRINGS, count / 3)) - 1);
+    }
+
+    /** Makes its table large enough for so many values in one step, if it may have that many. */
+    public synchronized void expect(long count) {
+        if (count <= MOST_VALUES && 2 * BYTES_PER_ENTRY * count <= entitledBytes) {
+            growFor((int) count);
         }
-        hashes = Arrays.copyOf(hashes, 2 * size);
-        int[] larger = new int[4 * size];
-        for (int code = 0, count = size; code < count; code++) {
-            insert(larger, (int) values.seededHash(code), code);
+    }
+
+    private void growFor(int wanted) {
+        if (added == hashes.length) {
+            hashes = Arrays.copyOf(hashes, Utf8Values.capacityAfter(added));
+            strings = Arrays.copyOf(strings, Math.min(hashes.length, MOST_STRINGS));
         }
-        table = larger;
+        if (slotsFor(wanted) > table.length) {
+            int[] larger = new int[slotsFor(wanted)];
+            int[] seeded = new int[AT_ONCE];
+            for (int from = 0; from < added; from += AT_ONCE) {
+                int count = Math.min(AT_ONCE, added - from);
+                for (int i = 0; i < count; i++) {
+                    seeded[i] = (int) values.seededHash(from + i);
+                }
+                fetchSlots(larger, seeded, 0, count);
+                for (int i = 0; i < count; i++) {
+                    insert(larger, seeded[i], from + i);
+                }
+            }
+            table = larger;
+        }
+    }
+
+    /** In a loop of its own, so that the cache misses overlap. */
+    private void fetchSlots(int[] slots, int[] seeded, int from, int to) {
+        int sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += slots[Hashing.slot(seeded[i], slots.length)];
+        }
+        fetchedSlots = sum;
     }
 
     /** The values of the codes from this one on, as UTF-8 side by side. It writes their lengths. */
@@ -279,12 +339,13 @@ public final class Dictionary implements TextDictionary {
     /** Has an empty dictionary, which nobody else has yet, filled with so many values. */
     void restore(int count, Consumer<Filler> source) {
         noteFilled((long) BYTES_PER_ENTRY * count, 0);
-        int capacity = Math.max(hashes.length, 2 * Integer.highestOneBit(count));
+        int capacity = Math.max(hashes.length, count + count / 16);
         strings = new String[Math.min(capacity, MOST_STRINGS)];
         hashes = new int[capacity];
-        table = new int[2 * capacity];
+        table = new int[slotsFor(capacity)];
         values.reserve(capacity);
         source.accept(this::fill);
+        added = count;
         size = count;
     }
 
@@ -304,12 +365,9 @@ public final class Dictionary implements TextDictionary {
             }
         }
         int[] slots = table;
-        int[] fetched = new int[AT_ONCE];
         for (int first = 0; first < seeded.length; first += AT_ONCE) {
             int end = Math.min(seeded.length, first + AT_ONCE);
-            for (int i = first; i < end; i++) {
-                fetched[i - first] = slots[Hashing.slot(seeded[i], slots.length)];
-            }
+            fetchSlots(slots, seeded, first, end);
             for (int i = first; i < end; i++) {
                 Hashing.insertShared(slots, seeded[i], fingerprint(seeded[i], slots.length - 1) | (from + i));
             }

@@ -4,7 +4,7 @@ import io.cutline.core.expr.value.SeededHash;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
-/** The one hash function of this package's tables, whose sizes are powers of two, and which are at most half full. */
+/** The one hash function of this package's tables, whose sizes are powers of two, and which are never full. */
 final class Hashing {
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(int[].class);
 

@@ -22,33 +22,41 @@ final class Utf8Values {
     /** Where each value ends in its page. */
     private volatile int[] ends = new int[64];
 
+    /** For an array by code that is full. */
+    static int capacityAfter(int count) {
+        return count + (count < 1 << 20 ? count : count / 4);
+    }
+
     /** Codes count up from 0. */
     void add(int code, BytesRef value) {
         int number = code >>> PAGE_BITS;
         if (code == ends.length) {
-            ends = Arrays.copyOf(ends, 2 * code);
+            ends = Arrays.copyOf(ends, capacityAfter(code));
         }
         if (number == pages.length) {
             pages = Arrays.copyOf(pages, 2 * number);
         }
         int start = start(ends, code);
         int end = start + value.length;
-        byte[] page = pages[number] == null ? new byte[0] : pages[number];
+        byte[] old = pages[number];
+        byte[] page = old == null ? new byte[0] : old;
         if ((code & LAST_IN_PAGE) == LAST_IN_PAGE) {
             page = Arrays.copyOf(page, end);
         } else if (end > page.length) {
             page = Arrays.copyOf(page, 2 * end);
         }
         System.arraycopy(value.bytes, value.offset, page, start, value.length);
-        // A reader that finds a new copy of the page must find the earlier values in it.
-        PAGE.setRelease(pages, number, page);
+        if (page != old) {
+            // A reader that finds a new copy of the page must find the earlier values in it.
+            PAGE.setRelease(pages, number, page);
+        }
         ends[code] = end;
     }
 
-    /** Makes room for so many values, which are then {@linkplain #fill filled} in. It is a power of two. */
+    /** Makes room for so many values, which are then {@linkplain #fill filled} in. */
     void reserve(int count) {
         ends = new int[count];
-        pages = new byte[Math.max(1, count >>> PAGE_BITS)][];
+        pages = new byte[(count >>> PAGE_BITS) + 1][];
     }
 
     /** Sets the values from the first of a page on. Other threads may do so for other pages. */

@@ -23,6 +23,9 @@ final class LocalEpoch {
     private static final Logger LOG = LoggerFactory.getLogger(LocalEpoch.class);
     private static final int ROWS_WORTH_A_LINE = 100_000;
 
+    /** From a large shard's first numbers until other nodes have built their join indices. */
+    private static final int TICKS_UNTIL_JOINED = 300;
+
     sealed interface State {}
 
     /** @param stored whether its file is there, and has only to be opened */
@@ -119,6 +122,9 @@ final class LocalEpoch {
     }
 
     private void write(PartsReader reader, Optional<Numbering> previous) throws IOException {
+        if (previous.isEmpty() && shard.count() >= ROWS_WORTH_A_LINE) {
+            room.cache().expectJoinIndex(TICKS_UNTIL_JOINED);
+        }
         Optional<NumberedReader> before = previous.flatMap(old -> NumberedReader.open(reader, old, Optional.empty()));
         try {
             EpochWriter.write(epoch, reader, before, room.cache(), files);

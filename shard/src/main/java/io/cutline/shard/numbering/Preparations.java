@@ -6,9 +6,9 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
-/** Prepares shards' epochs in the background, a few at a time, so that the same threads also get to their other work. Thread-safe. */
+/** Prepares shards' epochs in the background, on all cores but one, so that the same threads also get to their other work. Thread-safe. */
 final class Preparations {
-    private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors() / 2 - 1, 1, 3);
+    private static final int AT_ONCE = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
 
     private final Executor builders;
     private final SequencedSet<ShardNumberings> waiting = new LinkedHashSet<>();

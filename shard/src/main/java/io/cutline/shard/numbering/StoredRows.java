@@ -10,6 +10,7 @@ import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.part.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,7 +95,9 @@ final class StoredRows {
     void forEachKey(Column key, IOConsumer<BytesRef> out) throws IOException {
         for (OfPart some : parts) {
             if (key.type() == Type.TEXT) {
-                forEachText(some, key, text -> out.accept(text == null ? null : new BytesRef(text)));
+                if (!(some.part() instanceof Segment segment && segment.readManyKeywords(key, some.rows(), out))) {
+                    forEachText(some, key, text -> out.accept(text == null ? null : new BytesRef(text)));
+                }
                 continue;
             }
             Codes codes = codes(some, key);

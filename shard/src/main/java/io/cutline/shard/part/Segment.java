@@ -8,6 +8,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Words;
 import io.cutline.shard.Version;
 import io.cutline.shard.codec.IdFinder;
+import io.cutline.shard.column.CachedColumn;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
@@ -38,7 +39,11 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefArray;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.Counter;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOConsumer;
 
 /** One Lucene segment, laid out as {@link SegmentLayout} says. A row's number is its Lucene document number. */
 public final class Segment extends Part {
@@ -46,6 +51,7 @@ public final class Segment extends Part {
     private static final int SEEK_COST = 8;
 
     private static final int ROWS_PER_KEYWORD_OF_MANY = 16;
+    private static final int MOST_BYTES_PER_KEYWORD = 64;
 
     private final Map<String, Integer> keywordCounts = new ConcurrentHashMap<>();
     private final SegmentReader reader;
@@ -280,6 +286,36 @@ public final class Segment extends Part {
     @Override
     public boolean hasManyKeywords(Column column) {
         return keywordCounts.computeIfAbsent(column.name(), this::countKeywords) > rows / ROWS_PER_KEYWORD_OF_MANY;
+    }
+
+    /**
+     * Gives the keyword of each of some rising rows, or null, after decoding all its values in their own order. False, with nothing given, if
+     * the rows are too few for that, or the heap too short.
+     */
+    public boolean readManyKeywords(Column column, int[] picked, IOConsumer<BytesRef> out) throws IOException {
+        SortedDocValues values =
+                rowsBefore(column) > 0 ? null : reader.getSortedDocValues(SegmentLayout.nameOf(column.name()));
+        int count = values == null ? 0 : values.getValueCount();
+        long mostBytes = (long) MOST_BYTES_PER_KEYWORD * count;
+        if (count == 0 || (long) CachedColumn.ROWS_PER_KEYWORD * picked.length < count || !cache.tryLend(mostBytes)) {
+            return false;
+        }
+        try {
+            Counter bytes = Counter.newCounter();
+            BytesRefArray all = new BytesRefArray(bytes);
+            for (TermsEnum each = values.termsEnum(); each.next() != null; all.append(each.term())) {
+                if (bytes.get() > mostBytes) {
+                    return false;
+                }
+            }
+            BytesRefBuilder spare = new BytesRefBuilder();
+            for (int row : picked) {
+                out.accept(values.advanceExact(row) ? all.get(spare, values.ordValue()) : null);
+            }
+            return true;
+        } finally {
+            cache.takeBack(mostBytes);
+        }
     }
 
     private int countKeywords(String column) {

@@ -274,6 +274,11 @@ public final class Learner {
         ask(spelled.get(true), source.get()::spell, (question, answer) -> {
             if (answer.isPresent() && answer.get().lengths().length > 0) {
                 makeRoom.accept(this);
+                if (ids.dictionary() != null) {
+                    ids.dictionary()
+                            .expect((long) origin.shards()
+                                    * question.range().name().sorted());
+                }
                 question.lesson().numbers.add(answer.get(), ids);
             } else {
                 giveUp(List.of(question), false);

@@ -91,14 +91,15 @@ record Precedence(
         learners.stream()
                 .filter(learner -> !learner.isFull() && learner.ids().dictionary() != null)
                 .forEach(this::makeRoomFor);
+        if (workshop.cache().expectsJoinIndex()
+                || joined.stream().anyMatch(index -> index.isLarge() && index.isPending())) {
+            // Joins ask for these only until they have their index, which needs the cores and the memory.
+            plain.stream()
+                    .filter(demand ->
+                            demand.isLarge() && demand.keeper.projection().isEmpty())
+                    .forEach(Demand::forget);
+        }
         for (Demand index : joined) {
-            if (index.isLarge() && index.isPending()) {
-                // Joins ask for these only until they have their index, which needs the cores and the memory.
-                plain.stream()
-                        .filter(demand ->
-                                demand.isLarge() && demand.keeper.projection().isEmpty())
-                        .forEach(Demand::forget);
-            }
             index.takeTickOfTakeover().ifPresent(tick -> {
                 plain.stream()
                         .filter(demand -> demand.idleTicks() > workshop.tick() - tick)

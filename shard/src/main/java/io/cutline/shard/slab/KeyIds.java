@@ -1,5 +1,6 @@
 package io.cutline.shard.slab;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.TextDictionary;
@@ -30,6 +31,8 @@ public final class KeyIds {
     public static final int NONE = TextDictionary.NONE;
 
     private static final int KEYS_AT_ONCE = 1 << 19;
+    private static final int KEYS_PER_THREAD = 1 << 15;
+    private static final int MOST_THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
     private static final long MINUS_ZERO = Coding.of(-0.0);
     private static final long ZERO = Coding.of(0.0);
 
@@ -104,20 +107,38 @@ public final class KeyIds {
         return ids;
     }
 
+    /** Many are shared among threads, since nearly every step of a look-up misses the CPU's cache. */
     private void internTexts(Spelling spelling, int[] into) {
-        var lengths = Arrays.stream(spelling.lengths())
-                .filter(length -> length != Spelling.NULL)
-                .iterator();
-        BytesRef text = new BytesRef(spelling.bytes(), 0, 0);
+        int[] starts = new int[into.length + 1];
+        int count = 0;
+        for (int length : spelling.lengths()) {
+            if (length != Spelling.NULL) {
+                starts[count + 1] = starts[count++] + length;
+            }
+        }
+        int pieces = Math.ceilDiv(count, KEYS_PER_THREAD);
+        CpuScheduler.forEach(
+                pieces, piece -> internTexts(spelling.bytes(), starts, piece * KEYS_PER_THREAD, into), share -> {
+                    for (int helper = 1; helper < Math.min(pieces, MOST_THREADS); helper++) {
+                        Thread.ofPlatform().name("numbers").daemon().start(share);
+                    }
+                });
+    }
+
+    private void internTexts(byte[] bytes, int[] starts, int from, int[] into) {
+        int[] ids = new int[Math.min(KEYS_PER_THREAD, into.length - from)];
+        int[] next = {from};
+        BytesRef text = new BytesRef(bytes, 0, 0);
         BytesRefIterator texts = () -> {
-            text.offset += text.length;
-            text.length = lengths.nextInt();
+            text.offset = starts[next[0]++];
+            text.length = starts[next[0]] - text.offset;
             return text;
         };
         try {
-            if (!dictionary.internAll(texts, into)) {
+            if (!dictionary.internAll(texts, ids)) {
                 throw new NoRoomException();
             }
+            System.arraycopy(ids, 0, into, from, ids.length);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

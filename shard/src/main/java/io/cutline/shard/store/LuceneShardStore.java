@@ -88,7 +88,7 @@ public final class LuceneShardStore implements ShardStore {
                 limits,
                 cache,
                 new PinnedReads(cache, limits.pool()),
-                new LocalNumberings(mode, cache, background::build, this::checkTerms),
+                new LocalNumberings(mode, cache, background::warm, this::checkTerms),
                 new MemtableMemory(limits),
                 new FieldMemory(limits.pool().child(MemoryUse.FIELDS)),
                 new CodeTables(limits.pool().child(MemoryUse.SEGMENTS)),
