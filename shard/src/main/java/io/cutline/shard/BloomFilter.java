@@ -17,6 +17,7 @@ public final class BloomFilter {
     public static final Codec<BloomFilter> CODEC = new Codec<>() {
         @Override
         public void write(WireOut out, BloomFilter filter) {
+            assert filter.to - filter.from == filter.words.length;
             ByteBuffer bytes = ByteBuffer.allocate(filter.sizeInBytes());
             bytes.asLongBuffer().put(filter.words);
             out.writeBytes(bytes.array());
@@ -38,6 +39,10 @@ public final class BloomFilter {
 
     private final long[] words;
 
+    // Only the values whose blocks start in this range of the words can pass.
+    private final int from;
+    private final int to;
+
     /** More keys than expected, or than the 45 million that fill its largest size, only let more false positives pass. */
     public BloomFilter(long expectedKeys) {
         this(expectedKeys, BITS_PER_KEY);
@@ -45,12 +50,31 @@ public final class BloomFilter {
 
     /** With 8 bits a key, one false positive in thirty passes. */
     public BloomFilter(long expectedKeys, int bitsPerKey) {
-        int blocks = Math.clamp(expectedKeys * bitsPerKey / (BLOCK_WORDS * Long.SIZE), 1, MOST_BLOCKS);
-        words = new long[BLOCK_WORDS * blocks];
+        this(new long[BLOCK_WORDS * Math.clamp(expectedKeys * bitsPerKey / (BLOCK_WORDS * Long.SIZE), 1, MOST_BLOCKS)]);
     }
 
     private BloomFilter(long[] words) {
+        this(words, 0, words.length);
+    }
+
+    private BloomFilter(long[] words, int from, int to) {
         this.words = words;
+        this.from = from;
+        this.to = to;
+    }
+
+    /**
+     * Divides the values that pass it into so many batches, by their hashes, and passes only those from one batch up to another. The
+     * result is for this node alone.
+     */
+    public BloomFilter batches(int first, int end, int count) {
+        return new BloomFilter(
+                words, (int) ((long) words.length * first / count), (int) ((long) words.length * end / count));
+    }
+
+    /** How many keys it is made for. */
+    public long capacity() {
+        return (long) Long.SIZE * (to - from) / BITS_PER_KEY;
     }
 
     public void addAll(Vector values) {
@@ -83,15 +107,20 @@ public final class BloomFilter {
                 return false;
             }
         }
-        return true;
+        return block >= from && block < to;
     }
 
     /** A bit for each of 64 hashes, as {@link #mayContain} would give it. Most are ruled out with no branch to mispredict. */
     public long mayContainEach(long[] hashes) {
         long passing = 0;
         for (int i = 0; i < Long.SIZE; i++) {
+            int block = blockOf(hashes[i]);
+            passing |= (long) (~(block - from) & (block - to)) >>> 63 << i;
+        }
+        for (long left = passing; left != 0; left &= left - 1) {
+            int i = Long.numberOfTrailingZeros(left);
             long missing = bits(hashes[i], 0) & ~words[blockOf(hashes[i])];
-            passing |= ((missing - 1) & ~missing) >>> 63 << i;
+            passing ^= (missing | -missing) >>> 63 << i;
         }
         for (long left = passing; left != 0; left &= left - 1) {
             if (!mayContain(hashes[Long.numberOfTrailingZeros(left)])) {

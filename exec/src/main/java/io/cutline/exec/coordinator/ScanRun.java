@@ -47,6 +47,12 @@ final class ScanRun {
     /** Relays make the further copies of a table, side by side. */
     private static final int MOST_COPIES_FELT = 16;
 
+    /** So that a short row or group for each key of one batch of a Bloom filter fits in a page. */
+    private static final int RESULT_BYTES_PER_FILTER_BYTE = 6;
+
+    /** Each batch is a pass over all the keys that a worker knows. */
+    private static final int MOST_FILTER_BATCHES = 32;
+
     private final Scans scans;
     private final Pipeline.Scan scan;
     private final List<Step> steps;
@@ -232,6 +238,19 @@ final class ScanRun {
                 late,
                 reader.bound(),
                 concise,
-                reader.numbered().map(NumberedScan::asked));
+                reader.numbered().map(NumberedScan::asked),
+                filterBatches(spec));
+    }
+
+    /** Another node that goes on from its cursors might not have the same filter. */
+    private int filterBatches(ScanSpec spec) {
+        if (resumable || spec.bloomPredicates().isEmpty() || reader.numbered().isPresent()) {
+            return 0;
+        }
+        long bytes = (long) RESULT_BYTES_PER_FILTER_BYTE
+                * spec.bloomPredicates().getFirst().filter().sizeInBytes();
+        return (int) Math.min(
+                MOST_FILTER_BATCHES,
+                Math.ceilDiv(bytes, scans.coordinator().settings().pageBytes()));
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -94,6 +95,15 @@ record CappedScan(Fragment.Target target, ScanSpec scan, Optional<ScanSpec.Terms
         BloomFilter filter = new BloomFilter(list.terms.values().size());
         filter.addAll(list.terms.values());
         return new ScanSpec.BloomPredicate(list.terms.column(), filter);
+    }
+
+    CappedScan withFirstFilter(UnaryOperator<BloomFilter> change) {
+        List<ScanSpec.BloomPredicate> all = new ArrayList<>(scan.bloomPredicates());
+        all.set(
+                0,
+                new ScanSpec.BloomPredicate(
+                        all.getFirst().column(), change.apply(all.getFirst().filter())));
+        return new CappedScan(target, scan.withBloomPredicates(all), batched, check);
     }
 
     /** @param terms none of them longer than the cap */

@@ -101,13 +101,6 @@ final class Feed implements Scanner.Rows, Scanner.Pages {
         return wanted && overPage;
     }
 
-    /** Steps that want no more have reached the query's LIMIT, so later batches are not needed either. */
-    void addNextBatch(Readers.Position shard, List<Readers.Position> rest) {
-        if (wanted && shard.cursor().batch() + 1 < fragment.batchCount()) {
-            rest.add(shard.at(shard.cursor().nextBatch()));
-        }
-    }
-
     List<Batch> finish() {
         first.finish();
         return output.batches();

@@ -30,6 +30,8 @@ import java.util.stream.Stream;
  * @param conciseTables more tables that {@code steps} name
  * @param late one of {@code keys}, for whose column the scan gives places, as {@link LateKey} describes
  * @param bound if its last step sorts, rows that come after this by the first key may be left out
+ * @param filterBatches if more than one, and no list needs batches, the key batches are so many parts of the scan's first Bloom
+ *     filter. A projection is read for one at a time. Shards' parts are read for all that remain, so that is what a cursor inside a shard means
  */
 public record Fragment(
         Goal goal,
@@ -41,7 +43,8 @@ public record Fragment(
         Optional<KeyFilter> late,
         @Added(tag = 0, skippable = true) Optional<Expr.Literal> bound,
         @Added(tag = 1) Map<Integer, ConciseTable> conciseTables,
-        @Added(tag = 2) Optional<ByNumbers> numbers) {
+        @Added(tag = 2) Optional<ByNumbers> numbers,
+        @Added(tag = 3) int filterBatches) {
     public Fragment(Goal goal, Target target, ScanSpec scan, List<Step> steps) {
         this(
                 goal,
@@ -53,7 +56,8 @@ public record Fragment(
                 Optional.empty(),
                 Optional.empty(),
                 Map.of(),
-                Optional.empty());
+                Optional.empty(),
+                0);
     }
 
     InMemoryTable table(int number) {

@@ -43,7 +43,7 @@ final class OpenFragment {
     private final Optional<SortKey> firstSortKey;
     private final CappedScan capped;
     private final List<ScanSpec.Terms> terms = new ArrayList<>();
-    private final SequencedMap<Integer, Scanner> scanners = new LinkedHashMap<>();
+    private final SequencedMap<KeyBatches, Scanner> scanners = new LinkedHashMap<>();
     private final AtomicReference<Object> bound = new AtomicReference<>();
     private volatile boolean overflowed;
     private JoinScanner joinScanner;
@@ -166,22 +166,45 @@ final class OpenFragment {
     }
 
     int batchCount() {
+        return dividesFilter() ? fragment.filterBatches() : listBatches();
+    }
+
+    /** Whether its key batches are {@linkplain Fragment#filterBatches parts of a filter}. */
+    boolean dividesFilter() {
+        return fragment.filterBatches() > 1 && listBatches() == 1 && firstSortKey.isEmpty();
+    }
+
+    private int listBatches() {
         int longest =
                 terms.stream().mapToInt(list -> list.values().size()).max().orElse(0);
         return Math.max(1, Math.ceilDiv(longest, fragment.target().maxTerms()));
     }
 
     /** Each key is in exactly one batch: a dropped key would lose rows, and a repeated one would double them. */
-    synchronized Scanner scanner(int batch) {
-        if (!scanners.containsKey(batch)) {
+    Scanner scanner(int batch) {
+        return scanner(new KeyBatches(batch, batch + 1));
+    }
+
+    /** For this batch and all later ones together, if it {@link #dividesFilter}. */
+    Scanner scannerFrom(int batch) {
+        return scanner(new KeyBatches(batch, batchCount()));
+    }
+
+    private record KeyBatches(int first, int end) {}
+
+    private synchronized Scanner scanner(KeyBatches batches) {
+        if (!scanners.containsKey(batches)) {
             List<ScanSpec.Terms> lists =
-                    terms.stream().map(list -> batchOf(list, batch)).toList();
+                    terms.stream().map(list -> batchOf(list, batches.first)).toList();
+            CappedScan scan = dividesFilter()
+                    ? capped.withFirstFilter(whole -> whole.batches(batches.first, batches.end, batchCount()))
+                    : capped;
             if (scanners.size() == SCANNERS_KEPT) {
                 scanners.pollFirstEntry();
             }
-            scanners.put(batch, CpuScheduler.keepingCore(() -> capped.scanner(store, lists)));
+            scanners.put(batches, CpuScheduler.keepingCore(() -> scan.scanner(store, lists)));
         }
-        return scanners.get(batch);
+        return scanners.get(batches);
     }
 
     /** A scan {@link ByNumbers} has no list above the cap. */

@@ -134,7 +134,8 @@ final class ScanTask {
      * themselves will hardly have more in common. Nor do key batches, which have keys of their own.
      */
     private void mergeSlices() {
-        if (slicesRead < 2 || !fragment.endsInAggregate() || fragment.batchCount() > 1) {
+        boolean byKeyBatch = fragment.dividesFilter() ? projected : fragment.batchCount() > 1;
+        if (slicesRead < 2 || !fragment.endsInAggregate() || byKeyBatch) {
             return;
         }
         long groups = rows.stream().mapToLong(Batch::rows).sum();
@@ -253,7 +254,7 @@ final class ScanTask {
     private boolean read(ShardBatch slice, boolean inOrder) {
         Context context = new Context(memory.part(), this::checkpoint, fragment.fragment()::table, Optional.empty());
         checkpoint();
-        ShardBatch.Outcome outcome = slice.run(fragment, context, inOrder, pageBytes);
+        ShardBatch.Outcome outcome = slice.run(fragment, context, inOrder, projected, pageBytes);
         if (ordered && !inOrder && outcome.overflowed()) {
             context.memory().close();
             addVisits(outcome);

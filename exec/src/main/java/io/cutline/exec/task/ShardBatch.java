@@ -114,39 +114,48 @@ record ShardBatch(List<Readers.Position> shards) {
         return Sample.take(scanner, readers(), Math.round((double) documents() * scanner.rowsPerDocument(readers())));
     }
 
-    /** Leaves the context's memory charged for the rows. */
-    Outcome run(OpenFragment fragment, Context context, boolean ordered, long pageBytes) {
-        Scanner scanner = fragment.scanner(batch());
+    /**
+     * Leaves the context's memory charged for the rows.
+     *
+     * @param projected whether a scan in no order is likely to read a projection
+     */
+    Outcome run(OpenFragment fragment, Context context, boolean ordered, boolean projected, long pageBytes) {
+        boolean toEnd = fragment.dividesFilter() && (ordered || !projected);
+        boolean isLast = toEnd || batch() + 1 >= fragment.batchCount();
+        Scanner scanner = toEnd ? fragment.scannerFrom(batch()) : fragment.scanner(batch());
         if (fragment.fragment().goal() == Fragment.Goal.SAMPLE) {
             return new Outcome(List.of(sample(scanner).toRow()), List.of(), 0, false);
         }
 
         try (Memory reading = fragment.memory().part()) {
             Feed feed = new Feed(fragment, context, reading, pageBytes, out -> fragment.open(batch(), context, out));
-            return ordered ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
+            return ordered ? inOrder(scanner, feed, isLast) : inAnyOrder(scanner, feed, isLast);
         }
     }
 
     /** All or nothing, since no cursor can say which rows an unordered scan has passed. */
-    private Outcome inAnyOrder(Scanner scanner, Feed feed) {
+    private Outcome inAnyOrder(Scanner scanner, Feed feed, boolean isLast) {
         long visited = scanner.scanAll(readers(), feed.fragment.firstSortKey(), feed);
         if (feed.isFull()) {
             return new Outcome(List.of(), shards, visited, true);
         }
         List<Readers.Position> rest = new ArrayList<>();
-        shards.forEach(shard -> feed.addNextBatch(shard, rest));
+        // Steps that want no more have reached the query's LIMIT, so later batches are not needed either.
+        if (feed.wanted && !isLast) {
+            shards.forEach(shard -> rest.add(shard.at(shard.cursor().nextBatch())));
+        }
         return new Outcome(feed.finish(), rest, visited, false);
     }
 
-    private Outcome inOrder(Scanner scanner, Feed feed) {
+    private Outcome inOrder(Scanner scanner, Feed feed, boolean isLast) {
         List<Readers.Position> rest = new ArrayList<>();
         long visited = 0;
         for (Readers.Position shard : shards) {
             visited += feed.readInOrder(scanner, shard);
             if (feed.isFull()) {
                 rest.add(shard.at(shard.cursor().after(feed.throughSeqNo)));
-            } else {
-                feed.addNextBatch(shard, rest);
+            } else if (feed.wanted && !isLast) {
+                rest.add(shard.at(shard.cursor().nextBatch()));
             }
         }
         boolean full = feed.isFull();

@@ -11,10 +11,12 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.value.Values;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.wire.Codec;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
@@ -35,10 +37,11 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A worker that streams the rows of a long list, page after page, from shards that have a projection. */
+/** A worker that streams the rows of a long list or a large filter, page after page, from shards that have a projection. */
 class PagingTest {
     private static final int SHARDS = 3;
     private static final int KEYS = 40;
@@ -55,8 +58,9 @@ class PagingTest {
     private final RandomGenerator random = new SplittableRandom(1);
 
     /** Some keys have more rows than a page holds, in all the shards together or in one. Any shards may be asked for at a time. */
-    @Test
-    void everyRowComesOnceAndWhatFitsInAPageComesFromTheProjection() throws IOException {
+    @ParameterizedTest(name = "by a Bloom filter: {0}")
+    @ValueSource(booleans = {false, true})
+    void everyRowComesOnceAndWhatFitsInAPageComesFromTheProjection(boolean byFilter) throws IOException {
         for (int round = 0; round < 12; round++) {
             try (var store =
                             new LuceneShardStore(ProjectionMode.ON, MemoryPool.withLimits(Map.of()), System::nanoTime);
@@ -70,7 +74,8 @@ class PagingTest {
                     rows += fill(shards.getLast(), rows, round % 3 * 1500);
                     cursors.add(ShardCursor.start(shard, shards.getLast().maxSeqNo()));
                 }
-                var fragment = new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment()), memory, store);
+                var fragment = new OpenFragment(
+                        Packed.of(Codec.of(Fragment.class), byFilter ? filtered() : fragment()), memory, store);
                 List<Long> found = readAll(fragment, shards, cursors);
 
                 assertThat(found.stream().sorted().toList())
@@ -141,5 +146,26 @@ class PagingTest {
         var columns = MAPPING.fields().stream().map(Mapping.Field::column).toList();
         var spec = new ScanSpec(columns, new Expr.Call(Op.IN, Type.BOOLEAN, args), List.of(), List.of(1));
         return new Fragment(Fragment.Goal.ROWS, TARGET, spec, List.of());
+    }
+
+    private static Fragment filtered() {
+        BloomFilter filter = new BloomFilter(KEYS * KEYS);
+        LongStream.range(0, KEYS).map(Values::mix).forEach(filter::add);
+        ScanSpec spec = fragment()
+                .scan()
+                .withFilter(Expr.TRUE)
+                .withBloomPredicates(List.of(new ScanSpec.BloomPredicate(0, filter)));
+        return new Fragment(
+                Fragment.Goal.ROWS,
+                TARGET,
+                spec,
+                List.of(),
+                Map.of(),
+                List.of(),
+                Optional.empty(),
+                Optional.empty(),
+                Map.of(),
+                Optional.empty(),
+                KEYS / TERM_CAP);
     }
 }

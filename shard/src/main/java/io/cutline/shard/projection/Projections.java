@@ -29,6 +29,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -133,6 +134,13 @@ public final class Projections implements AutoCloseable {
             }
         }
         return Optional.ofNullable(own);
+    }
+
+    /** How many keys a join index by this field knows. Empty if none has been built. */
+    public OptionalInt knownKeys(SharedField key) {
+        return joinIndexBy(key).flatMap(demand -> demand.keeper.projection()).stream()
+                .mapToInt(kept -> kept.ids().size())
+                .findAny();
     }
 
     /** One that has been built, or that nothing is known to stand in the way of. */

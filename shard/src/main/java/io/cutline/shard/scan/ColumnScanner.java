@@ -48,7 +48,7 @@ public final class ColumnScanner implements Scanner {
     @Override
     public long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink) {
         Optional<SortKey> sort = usable(first);
-        Optional<InList> keys = readers.isEmpty() ? Optional.empty() : keysToProject(readers, sort);
+        Optional<CodeCondition> keys = readers.isEmpty() ? Optional.empty() : keysToProject(readers, sort);
         if (keys.isEmpty()) {
             return scanParts(readers, sort, sink);
         }
@@ -56,7 +56,7 @@ public final class ColumnScanner implements Scanner {
         List<ShardReader> rest = readers;
         long visited = 0;
         try (ProjectedRows projected = projections
-                .read(readers, keyed.need(sort, readers), keyed::seek)
+                .read(readers, keyed.need(sort, readers, projections), keyed::seek)
                 .orElse(null)) {
             SlabScan scan =
                     projected == null ? null : keyed.open(projected, sink).orElse(null);
@@ -72,8 +72,8 @@ public final class ColumnScanner implements Scanner {
     public Sharing sharing(List<ShardReader> readers, Optional<SortKey> first) {
         Optional<SortKey> sort = usable(first);
         return keysToProject(readers, sort)
-                .map(keys ->
-                        projections.sharing(readers, new KeyedScan(filter, keys, fields, output).need(sort, readers)))
+                .map(keys -> projections.sharing(
+                        readers, new KeyedScan(filter, keys, fields, output).need(sort, readers, projections)))
                 .orElse(Sharing.NONE);
     }
 
@@ -82,15 +82,15 @@ public final class ColumnScanner implements Scanner {
         return sort.filter(key -> spec.columns().get(key.column()).type().storage() != Type.Storage.OBJECT);
     }
 
-    /** The list to look up in a projection. Empty if the shards are better read from their parts. */
-    private Optional<InList> keysToProject(List<ShardReader> readers, Optional<SortKey> sort) {
+    /** The keys to look up in a projection. Empty if the shards are better read from their parts. */
+    private Optional<CodeCondition> keysToProject(List<ShardReader> readers, Optional<SortKey> sort) {
         if (!canProject(spec)) {
             return Optional.empty();
         }
         boolean forced = projections.mode().isForced();
-        return KeyedScan.keysOf(filter, readers.getFirst(), forced)
+        return KeyedScan.keysOf(filter, readers.getFirst(), projections, forced)
                 .filter(keys ->
-                        forced || sort.isEmpty() || keys.values().size() <= SORTED_KEYS_PER_SHARD * readers.size());
+                        forced || sort.isEmpty() || KeyedScan.sizeOf(keys) <= SORTED_KEYS_PER_SHARD * readers.size());
     }
 
     static boolean canProject(ScanSpec spec) {

@@ -9,10 +9,13 @@ import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.Postings;
 import io.cutline.shard.column.SharedField;
+import io.cutline.shard.slab.KeyIds;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A column's value passes a {@link BloomFilter}. The filter is tested against distinct values, whose postings give the rows:
@@ -64,6 +67,23 @@ final class InBloomFilter implements CodeCondition {
             kept += passes.test(read[i]) ? 1 : 0;
         }
         return kept;
+    }
+
+    long capacity() {
+        return filter.capacity();
+    }
+
+    /** The ids of all the keys that pass. */
+    int[] idsIn(KeyIds ids) {
+        int size = ids.size();
+        long[] known = ids.dictionary() == null
+                ? new long[0]
+                : keywordsOf(ids.dictionary()).verdicts(size);
+        LongPredicate passes = passing(ids.dictionary(), 0);
+        return IntStream.concat(
+                        BitSet.valueOf(known).stream(),
+                        IntStream.range(Long.SIZE * known.length, size).filter(id -> passes.test(ids.code(id))))
+                .toArray();
     }
 
     /** @param tests how many codes are about to be tested */

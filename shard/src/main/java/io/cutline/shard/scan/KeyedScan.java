@@ -8,30 +8,35 @@ import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.projection.Need;
 import io.cutline.shard.projection.ProjectedRows;
+import io.cutline.shard.projection.Projections;
 import io.cutline.shard.slab.Homes;
 import io.cutline.shard.slab.KeyIds;
 import io.cutline.shard.slab.Sought;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.IntFunction;
 
-/** A scan that looks up one of its lists in a projection. */
+/** A scan that looks up one of its lists, or the keys that pass its Bloom filter, in a projection. */
 final class KeyedScan {
     /** A list is worth a projection if it names at most one in this many of its column's values. */
     private static final int VALUES_PER_KEY = 4;
 
-    private final InList keys;
+    /** Each key takes some 40 bytes while it is sought. A list has no more than the cap on terms. */
+    private static final int MOST_FILTERED_KEYS = 1 << 20;
+
+    private final CodeCondition keys;
     private final SlabQuery query;
 
-    KeyedScan(Filter filter, InList keys, IntFunction<SharedField> fields, List<SharedField> output) {
+    KeyedScan(Filter filter, CodeCondition keys, IntFunction<SharedField> fields, List<SharedField> output) {
         this.keys = keys;
         List<CodeCondition> others = new ArrayList<>();
         filter.conditions().stream()
                 .filter(condition -> !SlabQuery.isImplied(condition, keys.field()))
                 .forEach(condition -> others.add((CodeCondition) condition));
         others.remove(keys);
-        boolean places = keys.values().keepsPlaces();
+        boolean places = keys instanceof InList list && list.values().keepsPlaces();
         query = new SlabQuery(
                 others,
                 filter.residue(),
@@ -42,31 +47,37 @@ final class KeyedScan {
                                 places && field.equals(keys.field()) ? 0 : SlabQuery.sourceOf(field, keys.field()))
                         .toList(),
                 places,
-                keys.values().needsOneRowEach() ? SlabQuery.Amount.ONE_ROW_EACH : SlabQuery.Amount.ALL_ROWS);
+                keys instanceof InList list && list.values().needsOneRowEach()
+                        ? SlabQuery.Amount.ONE_ROW_EACH
+                        : SlabQuery.Amount.ALL_ROWS);
     }
 
     /**
-     * The filter's list that gives places, or else its most selective. Empty if it has no such list, or a condition that needs the shards' terms.
+     * The filter's list that gives places, or else its most selective list or Bloom filter. Empty if it has none, or a condition that needs the shards' terms.
      *
      * @param anyList whether one that names most of its column's values will do
      */
-    static Optional<InList> keysOf(Filter filter, ShardReader sample, boolean anyList) {
+    static Optional<CodeCondition> keysOf(Filter filter, ShardReader sample, Projections projections, boolean anyList) {
         boolean givesPlaces = filter.conditions().stream()
                 .anyMatch(condition ->
                         condition instanceof InList list && list.values().keepsPlaces());
-        InList best = null;
+        CodeCondition best = null;
         double least = anyList ? Double.POSITIVE_INFINITY : 1.0 / VALUES_PER_KEY;
         for (Condition condition : filter.conditions()) {
             if (!(condition instanceof CodeCondition coded)
                     || coded.field().column().isId()) {
                 return Optional.empty();
             }
-            if (condition instanceof InList list
-                    && !list.negated()
-                    && list.values().keepsPlaces() == givesPlaces) {
-                double share = list.values().size() / possibleValues(list.field(), sample);
+            boolean names = switch (coded) {
+                case InList list -> !list.negated() && list.values().keepsPlaces() == givesPlaces;
+                // It comes after the lists, which cost less.
+                case InBloomFilter bits -> best == null && !givesPlaces && bits.capacity() <= MOST_FILTERED_KEYS;
+                default -> false;
+            };
+            if (names) {
+                double share = sizeOf(coded) / possibleValues(coded.field(), sample, projections);
                 if (share <= least) {
-                    best = list;
+                    best = coded;
                     least = share;
                 }
             }
@@ -74,12 +85,17 @@ final class KeyedScan {
         return Optional.ofNullable(best);
     }
 
-    /** What looking these keys up in a projection would read, and save. */
-    Need need(Optional<SortKey> sort, List<ShardReader> readers) {
+    /** About how many keys it names. */
+    static double sizeOf(CodeCondition keys) {
+        return keys instanceof InList list ? list.values().size() : (double) ((InBloomFilter) keys).capacity();
+    }
+
+    /** What looking these keys up in a projection would read, and save. A Bloom filter only uses one that is there. */
+    Need need(Optional<SortKey> sort, List<ShardReader> readers, Projections projections) {
         // An index's shards are alike, so one stands for all.
         var sample = (PartsReader) readers.getFirst();
         long rows = sample.source().count();
-        double perKey = sample.parts().size() + rows / Math.max(1, possibleValues(keys.field(), sample));
+        double perKey = sample.parts().size() + rows / Math.max(1, possibleValues(keys.field(), sample, projections));
         List<SharedField> sorted =
                 sort.stream().map(key -> query.fields().apply(key.column())).toList();
         return query.need(
@@ -87,11 +103,15 @@ final class KeyedScan {
                 sorted,
                 sorted,
                 rows * readers.size(),
-                keys.values().size() * perKey * readers.size());
+                keys instanceof InList ? sizeOf(keys) * perKey * readers.size() : 0);
     }
 
-    /** Errs high, and is 0 where it cannot tell. */
-    private static double possibleValues(SharedField field, ShardReader sample) {
+    /** Errs high, and is 0 where it cannot tell. Beside a join index, a part would have to build its column only to say. */
+    private static double possibleValues(SharedField field, ShardReader sample, Projections projections) {
+        OptionalInt known = projections.knownKeys(field);
+        if (known.isPresent()) {
+            return known.getAsInt();
+        }
         List<Slice> slices = Slice.of(List.of(sample));
         Codes codes = slices.isEmpty() ? null : slices.getFirst().codes(field);
         return codes == null ? 0 : codes.possibleValues();
@@ -99,7 +119,8 @@ final class KeyedScan {
 
     /** Finds the keys in a projection. */
     Sought seek(Homes homes, KeyIds ids) {
-        return Sought.ofIds(homes, keys.values().idsIn(ids));
+        return Sought.ofIds(
+                homes, keys instanceof InList list ? list.values().idsIn(ids) : ((InBloomFilter) keys).idsIn(ids));
     }
 
     /** Empty if the projection cannot test some condition. */

@@ -189,6 +189,11 @@ public final class KeyIds {
         return ids;
     }
 
+    /** Every id so far is below this. */
+    public int size() {
+        return numbers == null ? dictionary.size() : numbers.size();
+    }
+
     /** The column's code for a key. */
     public long code(int id) {
         return numbers == null ? id : numbers.code(id);
