@@ -180,6 +180,16 @@ public enum ErrorCode {
     @Tag(108)
     UNDEFINED_WINDOW("42704", 400, "undefined_object"),
 
+    // Saved views.
+    @Tag(170)
+    INVALID_TABLE_DEFINITION("42P16", 400, "invalid_table_definition"),
+    @Tag(171)
+    INVALID_OBJECT_DEFINITION("42P17", 400, "invalid_object_definition"),
+    @Tag(172)
+    DEPENDENT_OBJECTS("2BP01", 400, "dependent_objects_still_exist"),
+    @Tag(173)
+    READ_ONLY_TRANSACTION("25006", 400, "read_only_sql_transaction"),
+
     // Access.
     @Tag(61)
     UNAUTHENTICATED("28P01", 401, "security_exception"),

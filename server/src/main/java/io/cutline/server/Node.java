@@ -39,6 +39,7 @@ import io.cutline.server.security.AuditLog;
 import io.cutline.server.security.Credentials;
 import io.cutline.server.security.Directory;
 import io.cutline.server.security.Security;
+import io.cutline.sql.Accounts;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.session.SqlService;
 import io.cutline.view.ViewEngine;
@@ -207,7 +208,8 @@ public final class Node implements AutoCloseable {
 
     private Sessions clientSessions(Optional<Directory> directory) {
         if (config.traits().coordinates()) {
-            return directory.map(sessions::with).orElse(sessions);
+            return sessions.with(
+                    directory.map(Accounts.class::cast).orElse(Accounts.NONE), cluster.admin()::changeViews);
         }
         return (_, _) -> {
             throw ErrorCode.UNAVAILABLE.error(

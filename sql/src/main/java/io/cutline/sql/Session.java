@@ -105,7 +105,7 @@ public interface Session extends AutoCloseable {
      */
     void beginImplicit();
 
-    /** Commits what {@link #beginImplicit} began, if that is still open. */
+    /** Commits what {@link #beginImplicit} began, if that is still open. It throws if the views that were changed cannot be saved. */
     void endImplicit();
 
     /** Aborts an open transaction, for a failure that the protocol found by itself. */

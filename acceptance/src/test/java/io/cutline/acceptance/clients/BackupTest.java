@@ -274,6 +274,24 @@ class BackupTest {
     }
 
     @Test
+    void viewsComeBackWithTheirColumnsAndTheirZone() throws IOException {
+        rest.put("/viewed", "{\"aliases\": {\"seen\": {}}, \"mappings\": {\"dynamic\": true}}")
+                .require();
+        rest.put("/viewed/_doc/1", "{\"at\": \"2024-06-30T20:00:00Z\"}").require();
+        String july = "CREATE VIEW z_july AS SELECT * FROM seen WHERE at >= '2024-07-01'";
+        rest.post("/_sql", Json.write(Map.of("query", july, "time_zone", "Asia/Tokyo")))
+                .require();
+        rest.sql("CREATE VIEW a_july (day) AS TABLE z_july").require();
+        rest.put("/viewed/_doc/2", "{\"later\": 1}").require();
+
+        run(cluster, "backup", "viewed").require();
+        run(fresh, "restore", "viewed").require();
+
+        assertThat(answer(fresh, "TABLE a_july")).isEqualTo(answer(cluster, "TABLE a_july"));
+        assertThat(answer(fresh, "TABLE z_july").get("rows")).hasToString("[[\"2024-06-30T20:00:00Z\"]]");
+    }
+
+    @Test
     void aBackupUnderWritesIsNotTorn() throws IOException {
         for (String index : List.of("/causes", "/effects")) {
             rest.put(index, """

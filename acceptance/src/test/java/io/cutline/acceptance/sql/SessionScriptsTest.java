@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PreferQueryMode;
 
-/** Cursors and savepoints: each statement of a script gives PostgreSQL's rows, count or error, by either protocol. */
+/** Cursors, savepoints and views: each statement of a script gives PostgreSQL's rows, count or error, by either protocol. */
 @ExtendWith(Twins.Shared.class)
 class SessionScriptsTest {
     @ParameterizedTest
@@ -31,7 +31,7 @@ class SessionScriptsTest {
             for (Connection connection : List.of(ours, theirs)) {
                 connection.unwrap(BaseConnection.class).getQueryExecutor().setPreferQueryMode(protocol);
             }
-            for (String line : Resources.read("sql/sessions.txt")
+            for (String line : (Resources.read("sql/sessions.txt") + Resources.read("sql/views.txt"))
                     .lines()
                     .filter(text -> !text.startsWith("--"))
                     .toList()) {

@@ -22,6 +22,7 @@ import io.cutline.net.state.Health;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.IndexTemplate;
+import io.cutline.net.state.ViewChange;
 import io.cutline.raft.RaftReplica;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -179,6 +180,12 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     @Override
     public CompletableFuture<Void> changeAliases(List<AliasChange> changes) {
         return run(() -> metadata.spreadToLeased(change(new Command.ChangeAliases(changes)))
+                .get());
+    }
+
+    @Override
+    public CompletableFuture<Void> changeViews(List<ViewChange> changes) {
+        return run(() -> metadata.spreadToLeased(change(new Command.ChangeViews(changes)))
                 .get());
     }
 

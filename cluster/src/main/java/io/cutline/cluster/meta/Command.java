@@ -23,7 +23,9 @@ import io.cutline.net.state.LastServed;
 import io.cutline.net.state.NamedCut;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.Repository;
+import io.cutline.net.state.SavedViews;
 import io.cutline.net.state.TableName;
+import io.cutline.net.state.ViewChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -347,6 +349,15 @@ public sealed interface Command {
                 throw ErrorCode.TEMPLATE_NOT_FOUND.error("no such template [", name, "]");
             }
             return state.withTemplates(left);
+        }
+    }
+
+    /** Makes all the changes or none. */
+    @Tag(25)
+    record ChangeViews(List<ViewChange> changes) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return SavedViews.change(state, changes);
         }
     }
 

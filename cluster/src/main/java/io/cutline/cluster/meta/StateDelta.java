@@ -14,6 +14,7 @@ import io.cutline.net.state.NamedCut;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.Repository;
 import io.cutline.net.state.Role;
+import io.cutline.net.state.SavedView;
 import io.cutline.net.state.User;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +53,9 @@ record StateDelta(
         @Added(tag = 8) Optional<List<LastServed>> lastServed,
         @Added(tag = 9) Optional<List<IndexTemplate>> templates,
         @Added(tag = 20) Optional<Map<String, Repository>> repositories,
-        @Added(tag = 30) Optional<List<NamedCut>> namedCuts) {
+        @Added(tag = 30) Optional<List<NamedCut>> namedCuts,
+        @Added(tag = 31) List<SavedView> views,
+        @Added(tag = 32) List<String> goneViews) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -82,7 +85,9 @@ record StateDelta(
                 Optional.of(to.lastServed()).filter(notes -> !notes.equals(from.lastServed())),
                 Optional.of(to.templates()).filter(all -> !all.equals(from.templates())),
                 Optional.of(to.repositories()).filter(all -> !all.equals(from.repositories())),
-                Optional.of(to.namedCuts()).filter(all -> !all.equals(from.namedCuts())));
+                Optional.of(to.namedCuts()).filter(all -> !all.equals(from.namedCuts())),
+                changed(from.views(), to.views()),
+                gone(from.views(), to.views()));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -111,6 +116,9 @@ record StateDelta(
                 groups.isEmpty() ? from.indices() : from.withChanges(groups).indices());
         goneIndices.forEach(newIndices::remove);
         indices.forEach(index -> newIndices.put(index.name(), index));
+        Map<String, SavedView> newViews = new TreeMap<>(from.views());
+        goneViews.forEach(newViews::remove);
+        views.forEach(view -> newViews.put(view.name(), view));
         return new ClusterState(
                 version,
                 newNodes,
@@ -126,6 +134,7 @@ record StateDelta(
                 lastServed.orElse(from.lastServed()),
                 templates.orElse(from.templates()),
                 repositories.orElse(from.repositories()),
-                namedCuts.orElse(from.namedCuts()));
+                namedCuts.orElse(from.namedCuts()),
+                newViews);
     }
 }

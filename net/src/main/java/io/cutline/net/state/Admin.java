@@ -53,6 +53,9 @@ public interface Admin {
     /** Makes all the changes at once, or none. Completes when no node can go by the aliases as they were. */
     CompletableFuture<Void> changeAliases(List<AliasChange> changes);
 
+    /** Likewise, for saved views. */
+    CompletableFuture<Void> changeViews(List<ViewChange> changes);
+
     /**
      * Changes {@code number_of_replicas}. The replicas come and go afterwards, learners before voters. Lowering it below two
      * fails with BAD_REQUEST unless it is forced.

@@ -1,5 +1,6 @@
 package io.cutline.net.state;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
@@ -38,7 +39,8 @@ public record ClusterState(
         @Added(tag = 7) List<LastServed> lastServed,
         @Added(tag = 8) List<IndexTemplate> templates,
         @Added(tag = 20) Map<String, Repository> repositories,
-        @Added(tag = 30) List<NamedCut> namedCuts) {
+        @Added(tag = 30) List<NamedCut> namedCuts,
+        @Added(tag = 31) Map<String, SavedView> views) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
     private static final int DELETIONS_REMEMBERED = 500;
 
@@ -49,6 +51,7 @@ public record ClusterState(
         deletions = Collections.unmodifiableMap(new TreeMap<>(deletions));
         deleted = List.copyOf(deleted);
         templates = List.copyOf(templates);
+        views = ImmutableSortedMap.copyOf(views);
         namedCuts = List.copyOf(namedCuts);
         repositories = Collections.unmodifiableMap(new TreeMap<>(repositories));
         roles = Collections.unmodifiableMap(new TreeMap<>(roles));
@@ -71,7 +74,8 @@ public record ClusterState(
                 List.of(),
                 List.of(),
                 Map.of(),
-                List.of());
+                List.of(),
+                Map.of());
     }
 
     /** A state that no group replicates. */
@@ -274,7 +278,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     public ClusterState withLastServed(List<LastServed> notes) {
@@ -292,7 +297,8 @@ public record ClusterState(
                 notes,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     public ClusterState withTemplates(List<IndexTemplate> newTemplates) {
@@ -310,7 +316,27 @@ public record ClusterState(
                 lastServed,
                 newTemplates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
+    }
+
+    public ClusterState withViews(Map<String, SavedView> newViews) {
+        return new ClusterState(
+                version,
+                nodes,
+                indices,
+                metadata,
+                users,
+                deletions,
+                deleted,
+                roles,
+                fencing,
+                past,
+                lastServed,
+                templates,
+                repositories,
+                namedCuts,
+                newViews);
     }
 
     public ClusterState withNamedCuts(List<NamedCut> cuts) {
@@ -328,7 +354,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                cuts);
+                cuts,
+                views);
     }
 
     ClusterState withRepositories(Map<String, Repository> registered) {
@@ -346,7 +373,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 registered,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     public ClusterState withVoters(GroupInfo voters) {
@@ -364,7 +392,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     public ClusterState withVersion(long newVersion) {
@@ -382,7 +411,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
@@ -400,7 +430,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     /** As {@link #withNodes}, and it remembers the leases of the processes that cease to be listed as up. */
@@ -424,7 +455,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     public ClusterState withEachIndex(UnaryOperator<IndexInfo> change) {
@@ -442,7 +474,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     public ClusterState withFences(Fences fences) {
@@ -460,7 +493,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     /** For metadata that goes on from here although it may have gone further: it may have revoked any right, and listed any process. */
@@ -485,7 +519,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     public ClusterState withIndex(IndexInfo index) {
@@ -505,7 +540,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {
@@ -529,7 +565,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     /**
@@ -553,7 +590,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     /** Without the index of this name, or its deletion. */
@@ -581,7 +619,8 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -606,6 +645,7 @@ public record ClusterState(
                 lastServed,
                 templates,
                 repositories,
-                namedCuts);
+                namedCuts,
+                views);
     }
 }

@@ -34,8 +34,13 @@ public record TableName(String index, List<String> nesting) {
         return new TableName(name, List.of());
     }
 
-    /** Gives back a state in which no nested table has the name of another table. */
+    /** Gives back a state in which no nested table and no view has the name of another table. */
     public static ClusterState requireDistinct(ClusterState state) {
+        for (String view : state.views().keySet()) {
+            if (!SavedViews.indicesNamed(state, view).isEmpty()) {
+                throw ErrorCode.BAD_INDEX_NAME.error("Invalid name [", view, "], already exists as view");
+            }
+        }
         for (IndexInfo index : state.indices().values()) {
             for (Table table : index.mapping().nestedTables()) {
                 Stream.concat(Stream.of(index.name()), index.aliases().keySet().stream())

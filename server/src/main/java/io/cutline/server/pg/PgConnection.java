@@ -287,7 +287,11 @@ final class PgConnection {
     private void ready() {
         closePortals(session.status() == Session.Status.IDLE);
         if (session.status() == Session.Status.IDLE) {
-            session.endImplicit();
+            try {
+                session.endImplicit();
+            } catch (CutlineException e) {
+                fail(e);
+            }
             statements.shelveUnnamed();
         }
         Map<String, String> settings = session.reportedSettings();

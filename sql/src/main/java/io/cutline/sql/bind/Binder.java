@@ -1,5 +1,6 @@
 package io.cutline.sql.bind;
 
+import com.google.common.collect.Sets;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
@@ -11,6 +12,7 @@ import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.SavedView;
 import io.cutline.net.state.TableName;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
@@ -19,6 +21,7 @@ import io.cutline.sql.bind.QueryBinder.Reader;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
+import io.cutline.sql.parse.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -33,7 +36,7 @@ public final class Binder {
     private static final int MAX_STEPS = 4_000_000;
 
     /** For the node that it makes, and the planner's copies of that. */
-    private static final long BYTES_PER_STEP = 50;
+    static final long BYTES_PER_STEP = 50;
 
     private final ClusterState state;
     private final MemoryAccount memory;
@@ -44,6 +47,7 @@ public final class Binder {
     private final Map<String, String> aliases = new LinkedHashMap<>();
     private final List<String> settings = new ArrayList<>();
     private final CatalogBinder catalog;
+    private final ViewBinder views;
     private final EffectBinder effects;
     private final Query outermost;
     private final BitSet workTablesRead = new BitSet();
@@ -67,6 +71,7 @@ public final class Binder {
         this.workspace = new Workspace(memory, rowByRow);
         this.catalog = new CatalogBinder(this, name -> tables.find(name, state));
         this.state = state;
+        this.views = new ViewBinder(this, state, memory);
         this.effects = new EffectBinder(query);
         this.outermost = query;
         this.typing = new Typing(parameters, zone);
@@ -100,11 +105,18 @@ public final class Binder {
                 List.copyOf(binder.settings),
                 List.copyOf(binder.indices.values()),
                 Map.copyOf(binder.aliases),
+                binder.views.used(),
                 binder.typing.usesZone(),
                 binder.bareIndex,
                 binder.catalog.isRead(),
                 binder.effects.effects(),
                 binder.workspace.subqueryRisk());
+    }
+
+    /** Checks a view's query, and notes what it means here and now. */
+    public static SavedView define(
+            Statement.CreateView create, Zone zone, ClusterState state, BaseTables tables, MemoryAccount memory) {
+        return new Binder(create.query(), state, tables, List.of(), zone, false, memory).views.define(create, zone);
     }
 
     Typing typing() {
@@ -134,13 +146,13 @@ public final class Binder {
         return catalog;
     }
 
-    boolean hasIndex(String name) {
-        return !state.named(name).isEmpty();
+    ViewBinder views() {
+        return views;
     }
 
-    /** Notes that an index is named without its schema. */
+    /** Notes that an index is named without its schema. A view's own names need no search path. */
     void noteBareIndex() {
-        bareIndex = true;
+        bareIndex |= !views.isInside();
     }
 
     boolean readsAnyIndex() {
@@ -161,7 +173,11 @@ public final class Binder {
                         ErrorCode.INDEX_NOT_FOUND,
                         "relation \"" + name + "\" does not exist",
                         at,
-                        Spelling.hint(name, state.indices().keySet(), "indices")));
+                        Spelling.hint(
+                                name,
+                                Sets.union(
+                                        state.indices().keySet(), state.views().keySet()),
+                                "indices")));
         indices.put(index.name(), index);
         if (!index.name().equals(name)) {
             aliases.put(name, index.name());

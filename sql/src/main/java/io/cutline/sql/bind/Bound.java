@@ -3,6 +3,7 @@ package io.cutline.sql.bind;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.SavedView;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.SubqueryRisk;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
  *
  * @param indices every index that the query names, as it was when bound
  * @param aliases those that the query names, each with its index
+ * @param views those whose queries it holds. Their indices and aliases count as its own
  * @param usesZone whether it holds only in the time zone in which it was bound
  * @param hasBareIndex whether it names an index without its schema
  * @param readsCatalog whether it holds rows of the system catalog, which are one caller's and of one moment
@@ -27,6 +29,7 @@ public record Bound(
         List<String> settings,
         List<IndexInfo> indices,
         Map<String, String> aliases,
+        List<SavedView> views,
         boolean usesZone,
         boolean hasBareIndex,
         boolean readsCatalog,

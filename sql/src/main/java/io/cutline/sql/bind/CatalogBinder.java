@@ -71,7 +71,7 @@ final class CatalogBinder {
         List<String> parts = table.name();
         String name = parts.getLast();
         String schema = parts.size() == 1 ? "pg_catalog" : parts.get(parts.size() - 2);
-        if (parts.size() == 1 && binder.hasIndex(name)) {
+        if (parts.size() == 1 && binder.views().isTable(name)) {
             return Optional.empty();
         }
         Optional<Output> found = schema.equals("cutline")

@@ -100,11 +100,18 @@ final class FromBinder {
                     rows.rows(),
                     Names.table(table.name().getLast(), rows.names().fields()));
         }
-        TableName meant = binder.tableName(name);
-        IndexInfo index = binder.index(meant.index(), table.at());
         if (Scope.withoutSchema(table.name()).equals(table.name())) {
             binder.noteBareIndex();
         }
+        ViewBinder views = binder.views();
+        Source whole = views.expand(name, table.at()).map(FromBinder::sourceOf).orElseGet(() -> scan(name, table.at()));
+        return new Source(
+                whole.rows(), Names.table(name, views.seen(name, whole.names().fields(), table.at())));
+    }
+
+    private Source scan(String name, int at) {
+        TableName meant = binder.tableName(name);
+        IndexInfo index = binder.index(meant.index(), at);
         Table rows = new Table(index.mapping(), meant.nesting());
         List<Mapping.Field> mapped = rows.fields();
         List<Column> columns = Lists.concat(Lists.map(mapped, Mapping.Field::column), rows.hidden());
@@ -186,7 +193,10 @@ final class FromBinder {
     }
 
     private Source derived(Output output) {
-        Output finished = binder.finish(output);
+        return sourceOf(binder.finish(output));
+    }
+
+    private static Source sourceOf(Output finished) {
         return new Source(finished.rows(), new Names(QueryBinder.fields(finished), Map.of()));
     }
 

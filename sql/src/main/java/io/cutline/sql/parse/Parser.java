@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Parses one statement. */
@@ -28,10 +29,19 @@ public final class Parser {
         this.tokens = tokens;
     }
 
-    /** Takes one of {@link Lexer#statements}. */
+    /** Takes one of the {@link Lexer#statements} of this text. */
+    public static Statement parse(List<Token> statement, String text) {
+        return parse(statement, text::substring);
+    }
+
+    /** For a query, or to check the syntax alone. A view needs its text. */
     public static Statement parse(List<Token> statement) {
+        return parse(statement, (_, _) -> "");
+    }
+
+    private static Statement parse(List<Token> statement, BiFunction<Integer, Integer, String> text) {
         Tokens tokens = new Tokens(statement);
-        Statement parsed = new Parser(tokens).statement();
+        Statement parsed = new Parser(tokens).statement(text);
         if (!tokens.atEnd()) {
             throw tokens.unexpected("the end of the statement");
         }
@@ -43,7 +53,7 @@ public final class Parser {
         return statement.getFirst().isIn(STARTS_READ);
     }
 
-    private Statement statement() {
+    private Statement statement(BiFunction<Integer, Integer, String> text) {
         if (tokens.accept("set")) {
             return set();
         } else if (tokens.accept("reset")) {
@@ -64,6 +74,8 @@ public final class Parser {
             return new Statement.Deallocate(tokens.accept("all") ? null : tokens.name());
         } else if (AccessParser.comesNext(tokens)) {
             return new AccessParser(tokens).statement();
+        } else if (ViewParser.comesNext(tokens)) {
+            return new ViewParser(tokens).statement(text);
         } else if (tokens.accept("discard")) {
             return discard();
         } else if (tokens.accept("copy")) {
@@ -95,7 +107,7 @@ public final class Parser {
                     ErrorCode.UNSUPPORTED,
                     tokens.peek().text().toUpperCase(Locale.ROOT) + " is not supported",
                     tokens.at(),
-                    "SQL only reads. Indices and documents are written through the REST interface.");
+                    "SQL only reads, and saves views. Indices and documents are written through the REST interface.");
         }
     }
 

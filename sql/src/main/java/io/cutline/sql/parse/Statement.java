@@ -3,6 +3,8 @@ package io.cutline.sql.parse;
 import io.cutline.net.state.AccessChange;
 import io.cutline.sql.CopyFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -34,6 +36,23 @@ public sealed interface Statement {
      */
     record Access(String tag, Function<UnaryOperator<String>, List<AccessChange>> changes, String text)
             implements Command {}
+
+    /**
+     * @param alias the view's name, and those of its first columns
+     * @param sql the query's text
+     * @param zone in place of the session's
+     * @param limits for some of the tables that it names, the only columns that it is to see
+     */
+    record CreateView(
+            Query.Alias alias,
+            boolean orReplace,
+            Query query,
+            String sql,
+            Optional<String> zone,
+            Map<String, List<String>> limits)
+            implements Command {}
+
+    record DropView(List<String> names, boolean ifExists, boolean cascade) implements Command {}
 
     /** No statement at all. */
     record Empty() implements Command {}

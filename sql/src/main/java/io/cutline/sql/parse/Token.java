@@ -82,12 +82,20 @@ public record Token(Kind kind, String text, int at) {
 
     private String spelling() {
         return switch (kind) {
-            case QUOTED -> '"' + text.replace("\"", "\"\"") + '"';
-            case STRING -> "'" + text.replace("'", "''") + "'";
+            case QUOTED -> quotedName(text);
+            case STRING -> quotedString(text);
             case PARAMETER -> "$" + digits();
             case WORD, NUMBER, SYMBOL -> text;
             case END -> "";
         };
+    }
+
+    public static String quotedName(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    public static String quotedString(String value) {
+        return "'" + value.replace("'", "''") + "'";
     }
 
     public boolean isWord() {

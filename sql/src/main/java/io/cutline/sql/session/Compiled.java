@@ -8,6 +8,7 @@ import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.SavedView;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.SubqueryRisk;
 import io.cutline.plan.logical.Plan;
@@ -45,6 +46,7 @@ record Compiled(
         List<String> settings,
         List<IndexInfo> indices,
         Map<String, String> aliases,
+        List<SavedView> views,
         boolean usesZone,
         boolean needsPublic,
         boolean readsCatalog,
@@ -112,6 +114,7 @@ record Compiled(
                 bound.settings(),
                 bound.indices(),
                 bound.aliases(),
+                bound.views(),
                 bound.usesZone(),
                 bound.hasBareIndex() || tokens.stream().anyMatch(token -> token.isIn(READERS_OF_THE_PATH)),
                 bound.readsCatalog(),
@@ -130,9 +133,15 @@ record Compiled(
         Function<IndexInfo, Object> identity = index -> List.of(index.uuid(), index.mapping());
         return Lists.map(indices, identity).equals(Lists.map(other.indices, identity))
                 && aliases.equals(other.aliases)
+                && views.equals(other.views)
                 && columns.equals(other.columns)
                 && parameterTypes.equals(other.parameterTypes)
                 && settings.equals(other.settings);
+    }
+
+    /** Whether it may run only on a node that is sure of the metadata. */
+    boolean needsLease() {
+        return !indices.isEmpty() || !views.isEmpty();
     }
 
     /** Whether it holds the catalog's rows about which indices and fields there are. */
@@ -140,7 +149,7 @@ record Compiled(
         return !Collections.disjoint(baseTables, NodeTables.SCHEMA);
     }
 
-    /** Its indices as they are now, or empty if one has since been dropped, recreated or given other fields, or if an alias has moved. */
+    /** Its indices as they are now, or empty if one has since been dropped, recreated or given other fields, or if an alias or a view has changed. */
     Optional<List<IndexInfo>> indicesIn(ClusterState state) {
         return indicesIn(state, Mapping::equals);
     }
@@ -158,6 +167,11 @@ record Compiled(
 
     /** @param fits takes an index's mapping now, and the one that was planned for */
     Optional<List<IndexInfo>> indicesIn(ClusterState state, BiPredicate<Mapping, Mapping> fits) {
+        for (SavedView view : views) {
+            if (!view.equals(state.views().get(view.name()))) {
+                return Optional.empty();
+            }
+        }
         for (Map.Entry<String, String> alias : aliases.entrySet()) {
             List<IndexInfo> named = state.named(alias.getKey());
             if (named.size() != 1 || !named.getFirst().name().equals(alias.getValue())) {

@@ -7,11 +7,15 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.PooledCache;
 import io.cutline.core.memory.Reservation;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.SavedView;
+import io.cutline.sql.bind.Binder;
 import io.cutline.sql.catalog.BaseTables;
+import io.cutline.sql.parse.Statement;
 import io.cutline.sql.parse.Token;
 import java.util.Collection;
 import java.util.Collections;
@@ -85,6 +89,11 @@ final class Compiler {
 
     Planned compile(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
         return withActivityIfNeeded(compiler -> compiler.compileFromMemory(tokens, declared, zone, watch), watch);
+    }
+
+    /** The state must hold only what the caller may read. */
+    SavedView define(Statement.CreateView create, Zone zone, ClusterState state, CancellationToken watch) {
+        return planners.run(() -> guarded(0, memory -> Binder.define(create, zone, state, tables, memory)), watch);
     }
 
     /** A plan that runs each subquery only for the rows that reach it. Empty if there is none, or the indices have since changed. */
@@ -193,21 +202,23 @@ final class Compiler {
         return compiled;
     }
 
-    /** The limits on nesting each bound one step. Should several combine to beat them, the stack is the last. */
     private Compiled planAfresh(Shape shape, ClusterState state) {
+        return guarded(
+                (long) Compiled.BYTES_PER_TOKEN * shape.tokens().size(),
+                memory -> Compiled.of(
+                        shape.tokens(), shape.declared(), shape.zone(), state, tables, shape.rowByRow(), memory));
+    }
+
+    /**
+     * The limits on nesting each bound one step. Should several combine to beat them, the stack is the last.
+     *
+     * @param paidBytes by the statement's tokens
+     */
+    private <T> T guarded(long paidBytes, Function<MemoryAccount, T> planning) {
         try (Memory account = accounts.get()) {
             Reservation reservation = new Reservation(account);
-            // Its tokens have paid for so much already.
-            AtomicLong bytes = new AtomicLong(
-                    (long) -Compiled.BYTES_PER_TOKEN * shape.tokens().size());
-            return Compiled.of(
-                    shape.tokens(),
-                    shape.declared(),
-                    shape.zone(),
-                    state,
-                    tables,
-                    shape.rowByRow(),
-                    more -> reservation.cover(bytes.addAndGet(more)));
+            AtomicLong bytes = new AtomicLong(-paidBytes);
+            return planning.apply(more -> reservation.cover(bytes.addAndGet(more)));
         } catch (StackOverflowError _) {
             throw ErrorCode.TOO_COMPLEX.error("the statement nests too deeply");
         }

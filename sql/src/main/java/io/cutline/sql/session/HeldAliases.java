@@ -5,12 +5,17 @@ import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.NamedCut;
+import io.cutline.net.state.OtherClocks;
+import io.cutline.net.state.SavedView;
+import io.cutline.net.state.ViewChange;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** One session's view of the metadata. While its transaction holds a cut, the aliases stay as they were. At a named cut, so do the fields. */
+/** One session's view of the metadata. While its transaction holds a cut, the aliases and the views stay as they were. At a named cut, the aliases and the fields do. */
 final class HeldAliases implements Catalog {
     private final Catalog current;
 
@@ -21,6 +26,8 @@ final class HeldAliases implements Catalog {
     private volatile String heldName = "";
 
     private Supplier<String> askedCut = () -> "";
+
+    private volatile List<ViewChange> uncommitted = List.of();
 
     HeldAliases(Catalog current) {
         this.current = current;
@@ -50,6 +57,11 @@ final class HeldAliases implements Catalog {
         }
     }
 
+    /** The session sees these before anyone else does. */
+    void show(List<ViewChange> changes) {
+        uncommitted = changes;
+    }
+
     void letGo() {
         held = null;
     }
@@ -72,20 +84,33 @@ final class HeldAliases implements Catalog {
     }
 
     @Override
+    public OtherClocks otherClocks() {
+        return current.otherClocks();
+    }
+
+    @Override
     public boolean holdsLease() {
         return current.holdsLease();
     }
 
     private ClusterState asHeld(ClusterState now, String cutName) {
+        ClusterState then = held;
+        boolean isCurrent = then == null || then.version() == now.version();
+        ClusterState seen = isCurrent && uncommitted.isEmpty() ? now : withViewsOf(isCurrent ? now : then, now);
         Optional<NamedCut> named = cutName.isEmpty() ? Optional.empty() : NamedCut.readyAs(cutName, now);
         if (named.isPresent()) {
-            return named.get().laidOver(now);
+            return named.get().laidOver(seen);
         }
-        ClusterState then = held;
-        if (then == null || then.version() == now.version()) {
-            return now;
-        }
-        return now.withEachIndex(index -> withAliasesIn(then, index));
+        return isCurrent ? seen : seen.withEachIndex(index -> withAliasesIn(then, index));
+    }
+
+    /** A view that has been created since is there too. */
+    private ClusterState withViewsOf(ClusterState then, ClusterState now) {
+        Map<String, SavedView> views = new HashMap<>(now.views());
+        views.putAll(then.views());
+        uncommitted.forEach(
+                change -> views.compute(change.name(), (_, _) -> change.after().orElse(null)));
+        return now.withViews(views);
     }
 
     private static IndexInfo withAliasesIn(ClusterState then, IndexInfo index) {

@@ -6,11 +6,11 @@ import com.google.common.hash.Hashing;
 import io.cutline.core.access.Caller;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
-import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.cut.Cuts;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.SavedView;
 import io.cutline.net.state.User;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.catalog.BaseTables;
@@ -46,7 +46,7 @@ record NodeTables(
         List<ClusterActivity.History> histories)
         implements BaseTables {
     /** The tables that say what exists. The others say how this node is, which it can tell while it is out of touch too. */
-    static final Set<String> SCHEMA = Set.of("indices", "fields");
+    static final Set<String> SCHEMA = Set.of("indices", "fields", "tables", "columns", "views");
 
     private static final String ACTIVITY = "activity";
     private static final String RECENT = "recent_queries";
@@ -71,7 +71,10 @@ record NodeTables(
         return Optional.ofNullable(
                 switch (name) {
                     case "indices" -> indices(readable);
-                    case "fields" -> fields(readable);
+                    case "fields" -> columns(Maps.filterValues(byOid(readable), Listed::isIndex), "index", "field");
+                    case "tables" -> tables(readable);
+                    case "columns" -> columns(byOid(readable), "table", "column");
+                    case "views" -> ViewTables.views(readable);
                     case "cuts" -> standings(readable);
                     case "queries" -> queries();
                     case "settings" ->
@@ -96,53 +99,81 @@ record NodeTables(
 
     private static Table indices(ClusterState state) {
         List<List<Object>> rows = new ArrayList<>();
-        byOid(state)
-                .forEach((oid, table) -> rows.add(row(oid, table.name(), (long) table.shards(), (long)
-                        table.fields().size())));
+        Maps.filterValues(byOid(state), Listed::isIndex)
+                .forEach((oid, table) -> rows.add(row(oid, table.name(), table.shards(), table.width())));
         return new Table(List.of(integer("oid"), text("index_name"), integer("shards"), integer("fields")), rows);
     }
 
-    private static Table fields(ClusterState state) {
+    private static Table tables(ClusterState state) {
         List<List<Object>> rows = new ArrayList<>();
-        byOid(state).forEach((oid, table) -> {
+        byOid(state)
+                .forEach((oid, table) -> rows.add(
+                        row(oid, table.name(), table.width(), table.sql().orElse(null))));
+        return new Table(List.of(integer("oid"), text("table_name"), integer("columns"), text("definition")), rows);
+    }
+
+    private static Table columns(Map<Long, Listed> tables, String owner, String part) {
+        List<List<Object>> rows = new ArrayList<>();
+        tables.forEach((oid, table) -> {
             long number = 0;
-            for (Mapping.Field field : table.fields()) {
+            for (SavedView.Attribute column : table.columns()) {
                 rows.add(row(
                         oid,
                         table.name(),
                         ++number,
-                        field.nameInTable(),
-                        field.sqlType().sqlName()));
+                        column.name(),
+                        column.type().sqlName()));
             }
         });
         return new Table(
                 List.of(
-                        integer("index_oid"),
-                        text("index_name"),
+                        integer(owner + "_oid"),
+                        text(owner + "_name"),
                         integer("number"),
-                        text("field_name"),
+                        text(part + "_name"),
                         text("data_type")),
                 rows);
     }
 
-    private record Listed(String name, int shards, List<Mapping.Field> fields) {}
+    /** @param sql present for a view */
+    private record Listed(String name, long shards, List<SavedView.Attribute> columns, Optional<String> sql) {
+        boolean isIndex() {
+            return sql.isEmpty();
+        }
 
-    /** An oid comes from the uuid, so nodes agree on it. It moves only when a table that it collides with comes or goes. */
+        long width() {
+            return columns.size();
+        }
+    }
+
+    /** An oid comes from an index's uuid or a view's name, so nodes agree on it. It moves only when a table that it collides with comes or goes. */
     private static Map<Long, Listed> byOid(ClusterState state) {
         Map<Long, Listed> tables = new LinkedHashMap<>();
         for (IndexInfo index : new TreeMap<>(state.indices()).values()) {
             for (var table : index.mapping().tables()) {
-                Listed listed =
-                        new Listed(table.nameIn(index.name()), index.settings().shards(), table.fields());
-                long oid = FIRST_OID
-                        + Math.floorMod(
-                                index.uuid().hashCode() + table.nameIn("").hashCode(), 1 << 30);
-                while (tables.putIfAbsent(oid, listed) != null) {
-                    oid++;
-                }
+                List<SavedView.Attribute> columns = Lists.map(
+                        table.fields(), field -> new SavedView.Attribute(field.nameInTable(), field.sqlType()));
+                place(
+                        new Listed(table.nameIn(index.name()), index.settings().shards(), columns, Optional.empty()),
+                        FIRST_OID
+                                + Math.floorMod(
+                                        index.uuid().hashCode()
+                                                + table.nameIn("").hashCode(),
+                                        1 << 30),
+                        tables);
             }
         }
+        state.views()
+                .forEach((name, view) ->
+                        place(new Listed(name, 0, view.columns(), Optional.of(view.sql())), oidOf(name), tables));
         return tables;
+    }
+
+    private static void place(Listed table, long wanted, Map<Long, Listed> tables) {
+        long oid = wanted;
+        while (tables.putIfAbsent(oid, table) != null) {
+            oid++;
+        }
     }
 
     private Table standings(ClusterState state) {
@@ -242,7 +273,7 @@ record NodeTables(
         List<List<Object>> rows = new ArrayList<>();
         knownUsers(state).forEach((name, user) -> {
             if (!name.equals(caller.name())) {
-                rows.add(row(oidOfRole(name), name, true, null));
+                rows.add(row(oidOf(name), name, true, null));
             }
         });
         boolean seesAll = caller.isClusterAdmin();
@@ -255,7 +286,7 @@ record NodeTables(
                         .map(limit ->
                                 limit.getKey().label() + "=" + limit.getKey().print(limit.getValue()))
                         .collect(Collectors.joining(","));
-                rows.add(row(oidOfRole(name), name, false, Strings.emptyToNull(limits)));
+                rows.add(row(oidOf(name), name, false, Strings.emptyToNull(limits)));
             }
         });
         return new Table(
@@ -273,7 +304,7 @@ record NodeTables(
         return caller.isClusterAdmin() ? state.users() : Maps.filterKeys(state.users(), caller.name()::equals);
     }
 
-    private static long oidOfRole(String name) {
+    private static long oidOf(String name) {
         return FIRST_OID
                 + Math.floorMod(
                         Hashing.murmur3_32_fixed().hashUnencodedChars(name).asInt(), 1 << 30);

@@ -118,8 +118,8 @@ final class Queries implements QueryResult.Owner {
         query.refresh(transaction.number(), settings.zone(), watch);
         Runnable release = charge(query.extraBytes());
         watch.onClose(_ -> release.run());
-        ClockCheck clock = new ClockCheck(
-                host.cuts(), !query.planned().compiled().indices().isEmpty(), watch);
+        ClockCheck clock =
+                new ClockCheck(host.cuts(), query.planned().compiled().needsLease(), watch);
         Snapshot snapshot = snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
         if (compiled.mode() == Statement.Mode.EXPLAIN) {
@@ -239,7 +239,7 @@ final class Queries implements QueryResult.Owner {
     private boolean stillFits(PreparedQuery query, Snapshot snapshot, CancellationToken watch) {
         Compiled compiled = query.planned().compiled();
         try {
-            return compiled.indices().isEmpty() || fitsLeased(query, snapshot.cut(), watch);
+            return !compiled.needsLease() || fitsLeased(query, snapshot.cut(), watch);
         } catch (RuntimeException e) {
             snapshot.close();
             throw e;

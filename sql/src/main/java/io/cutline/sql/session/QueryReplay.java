@@ -8,6 +8,7 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.Prepared;
+import io.cutline.sql.ViewStore;
 import io.cutline.sql.session.RecentQueries.Sample;
 import io.cutline.sql.session.RecentQueries.Samples;
 import java.time.Duration;
@@ -115,7 +116,7 @@ public final class QueryReplay {
         for (long leftMillis = leftMillis(); leftMillis > 0; leftMillis = leftMillis()) {
             Settings settings =
                     new Settings(Map.of("statement_timeout", String.valueOf(leftMillis), "cutline.cache", "off"));
-            try (SqlSession session = new SqlSession(host, settings, Accounts.NONE)) {
+            try (SqlSession session = new SqlSession(host, settings, Accounts.NONE, ViewStore.NONE)) {
                 session.set(Setting.TIME_ZONE.key, sample.timeZone());
                 Prepared query =
                         session.prepareQuery(sample.tokens(), Lists.map(sample.parameters(), Expr.Literal::type));

@@ -8,15 +8,18 @@ import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.OtherClocks;
-import io.cutline.net.state.TableName;
+import io.cutline.net.state.SavedViews;
 import io.cutline.sql.parse.Token;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The metadata without the indices that a caller may not read. A plan runs only if all its indices are found here, so
+ * The metadata without the indices that a caller may not read, and without the views of those. A plan runs only if all its indices are found here, so
  * this one filter covers new, cached and prepared statements, and what their errors say.
  */
 record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
@@ -52,11 +55,32 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
                 .filter(Token::isWord)
                 .map(Token::text)
                 .distinct()
-                .flatMap(name -> state.named(TableName.resolve(name, state).index()).stream())
+                .flatMap(name -> Stream.concat(Stream.of(name), ViewTables.tablesUnder(state, name)))
+                .flatMap(name -> SavedViews.indicesNamed(state, name).stream())
                 .map(IndexInfo::name)
                 .filter(index -> !caller.may(Right.READ, index))
                 .findFirst()
                 .ifPresent(index -> caller.auditDenial(Right.READ, index));
+    }
+
+    private ClusterState withReadableViews(ClusterState state) {
+        if (state.views().isEmpty()) {
+            return state;
+        }
+        Map<String, Boolean> known = new HashMap<>();
+        Set<String> hidden = SavedViews.reading(
+                state,
+                source -> !source.isView() && !known.computeIfAbsent(source.name(), table -> mayRead(table, state)));
+        return hidden.isEmpty()
+                ? state
+                : state.withViews(Maps.filterKeys(state.views(), view -> !hidden.contains(view)));
+    }
+
+    private boolean mayRead(String table, ClusterState state) {
+        List<IndexInfo> indices = SavedViews.indicesNamed(state, table);
+        return indices.isEmpty()
+                ? caller.may(Right.READ, table)
+                : indices.stream().allMatch(index -> caller.may(Right.READ, index.name()));
     }
 
     /** An alias that a hidden index shares is hidden too, or a part of it would pass for the whole. */
@@ -64,7 +88,7 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
         if (caller.may(Right.READ, Rights.EVERY_INDEX)) {
             return state;
         }
-        ClusterState shown = state.withOnly(index -> caller.may(Right.READ, index));
+        ClusterState shown = withReadableViews(state).withOnly(index -> caller.may(Right.READ, index));
         Set<String> hidden = state.indices().values().stream()
                 .filter(index ->
                         !index.aliases().isEmpty() && shown.index(index.name()).isEmpty())

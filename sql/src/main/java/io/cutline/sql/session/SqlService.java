@@ -11,6 +11,7 @@ import io.cutline.net.state.Catalog;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
+import io.cutline.sql.ViewStore;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -75,12 +76,12 @@ public final class SqlService implements Sessions {
 
     @Override
     public Session open(Map<String, String> startup, Caller caller) {
-        return with(Accounts.NONE).open(startup, caller);
+        return with(Accounts.NONE, ViewStore.NONE).open(startup, caller);
     }
 
-    /** Sessions in which admins can manage these users and roles. */
-    public Sessions with(Accounts accounts) {
-        return (startup, caller) -> new SqlSession(host.seenBy(caller), new Settings(startup, caller), accounts);
+    /** Sessions in which admins can manage these users, roles and views. */
+    public Sessions with(Accounts accounts, ViewStore views) {
+        return (startup, caller) -> new SqlSession(host.seenBy(caller), new Settings(startup, caller), accounts, views);
     }
 
     public Activity activity() {

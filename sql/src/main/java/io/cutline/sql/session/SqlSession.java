@@ -19,6 +19,7 @@ import io.cutline.sql.CursorCommand;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
+import io.cutline.sql.ViewStore;
 import io.cutline.sql.parse.Declared;
 import io.cutline.sql.parse.Parser;
 import io.cutline.sql.parse.Statement;
@@ -41,6 +42,7 @@ final class SqlSession implements Session {
     private final SqlService.Host host;
     private final Compiler compiler;
     private final Accounts accounts;
+    private final ViewStore viewStore;
     private final Settings settings;
     private final Transaction transaction;
     private final Queries queries;
@@ -52,12 +54,13 @@ final class SqlSession implements Session {
 
     private volatile Optional<SideBySide> together = Optional.empty();
 
-    SqlSession(SqlService.Host host, Settings settings, Accounts accounts) {
+    SqlSession(SqlService.Host host, Settings settings, Accounts accounts, ViewStore viewStore) {
+        this.viewStore = viewStore;
         this.accounts = accounts;
         this.host = host;
         this.compiler = host.compiler();
         this.settings = settings;
-        this.transaction = new Transaction(host, settings, this::chargeSettings);
+        this.transaction = new Transaction(host, settings, viewStore, this::chargeSettings);
         this.queries = new Queries(host, settings, transaction);
         this.memory = new SessionMemory(host.engine(), NodeSetting.SESSION_MEMORY.value(), queries::heldBytes);
     }
@@ -68,7 +71,7 @@ final class SqlSession implements Session {
             List<List<Token>> all = memory.read(text);
             if (all.size() > 1) {
                 // A syntax error anywhere keeps them all from running.
-                parse(all);
+                parse(all, text);
             }
             return all;
         });
@@ -87,7 +90,7 @@ final class SqlSession implements Session {
                 List<Token> tokens = each.next();
                 amongSeveral = statements.size() > 1;
                 try {
-                    return guarded(() -> run(tokens));
+                    return guarded(() -> run(tokens, text));
                 } finally {
                     amongSeveral = false;
                 }
@@ -95,9 +98,9 @@ final class SqlSession implements Session {
         };
     }
 
-    private Result run(List<Token> tokens) {
+    private Result run(List<Token> tokens, String text) {
         if (!Parser.startsQuery(tokens)) {
-            return execute(prepareOther(tokens, List.of()), List.of());
+            return execute(prepareOther(tokens, text, List.of()), List.of());
         }
         return started(
                 tokens, Duration.ZERO, watch -> queries.start(plan(tokens, List.of(), false, watch), List.of(), watch));
@@ -122,7 +125,7 @@ final class SqlSession implements Session {
             } else if (statements.isEmpty()) {
                 return new PreparedCommand(new Statement.Empty(), List.of());
             } else if (!Parser.startsQuery(statements.getFirst())) {
-                return prepareOther(statements.getFirst(), types);
+                return prepareOther(statements.getFirst(), text, types);
             }
             return prepareQuery(statements.getFirst(), types, described);
         });
@@ -165,7 +168,7 @@ final class SqlSession implements Session {
         if (!host.catalog().holdsLease()) {
             try {
                 PreparedQuery query = planning.get();
-                if (!described || query.planned().compiled().indices().isEmpty() || !awaitLease(watch)) {
+                if (!described || !query.planned().compiled().needsLease() || !awaitLease(watch)) {
                     return query;
                 }
             } catch (CutlineException e) {
@@ -184,17 +187,17 @@ final class SqlSession implements Session {
     }
 
     /** Parses them all, and gives the last. */
-    private Statement parse(List<List<Token>> statements) {
+    private Statement parse(List<List<Token>> statements, String text) {
         try (CancellationToken watch = queries.watch()) {
             return watch.compute(() -> {
                 statements.subList(0, statements.size() - 1).forEach(Parser::parse);
-                return Parser.parse(statements.getLast());
+                return Parser.parse(statements.getLast(), text);
             });
         }
     }
 
-    private Prepared prepareOther(List<Token> tokens, List<Type> declared) {
-        Statement statement = parse(List.of(tokens));
+    private Prepared prepareOther(List<Token> tokens, String text, List<Type> declared) {
+        Statement statement = parse(List.of(tokens), text);
         if (statement instanceof Statement.Copy copy) {
             return new PreparedDelivery(
                     prepareQuery(copy.query(), declared), rows -> new CopyResult(rows, copy.format()), false);
@@ -257,7 +260,7 @@ final class SqlSession implements Session {
     }
 
     private SqlSession sibling() {
-        SqlSession sibling = new SqlSession(host, settings.copy(), accounts);
+        SqlSession sibling = new SqlSession(host, settings.copy(), accounts, viewStore);
         sibling.transaction.join(transaction);
         return sibling;
     }
@@ -359,6 +362,8 @@ final class SqlSession implements Session {
             case Statement.Deallocate deallocate -> deallocate(deallocate.name());
             case Statement.Discard discard -> discard(discard.what());
             case Statement.Access access -> changeAccess(access);
+            case Statement.CreateView create -> new ViewCommands(host, settings, transaction, queries).create(create);
+            case Statement.DropView drop -> new ViewCommands(host, settings, transaction, queries).drop(drop);
         };
     }
 

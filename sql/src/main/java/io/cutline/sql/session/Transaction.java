@@ -5,7 +5,9 @@ import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.ViewChange;
 import io.cutline.sql.Session;
+import io.cutline.sql.ViewStore;
 import io.cutline.sql.parse.Statement;
 import java.time.Instant;
 import java.util.List;
@@ -25,6 +27,7 @@ final class Transaction {
     private final SqlService.Host host;
     private final Settings settings;
     private final LongConsumer chargeSettings;
+    private final PendingViews views;
     private State state = State.NONE;
     private Instant began;
     private boolean hasQueried;
@@ -38,7 +41,8 @@ final class Transaction {
     private long number;
 
     /** @param chargeSettings is told what the settings are about to take in all, and throws if they may not */
-    Transaction(SqlService.Host host, Settings settings, LongConsumer chargeSettings) {
+    Transaction(SqlService.Host host, Settings settings, ViewStore store, LongConsumer chargeSettings) {
+        this.views = new PendingViews(host, store);
         this.chargeSettings = chargeSettings;
         this.host = host;
         this.settings = settings;
@@ -83,7 +87,7 @@ final class Transaction {
         return number;
     }
 
-    /** Returns whether it committed, which a failed one cannot. */
+    /** Returns whether it committed, which a failed one cannot. It has ended even if its views cannot be saved, and this throws. */
     boolean end(boolean commit) {
         boolean committed = commit && state != State.FAILED;
         if (state != State.NONE) {
@@ -96,7 +100,19 @@ final class Transaction {
         state = State.NONE;
         number++;
         dropCut();
+        views.dropRolledBack();
+        views.commit();
         return committed;
+    }
+
+    /** Others see them once it has committed. */
+    void changeViews(String sql, List<ViewChange> changes) {
+        views.add(sql, changes, innermost());
+        if (state == State.NONE) {
+            views.commit();
+        } else {
+            chargeSettings.accept(settingBytes());
+        }
     }
 
     void fail() {
@@ -121,9 +137,9 @@ final class Transaction {
         return savepoints == null ? () -> false : savepoints.innermost();
     }
 
-    /** What the settings take, with the values that a rollback would bring back. */
+    /** What the settings take, with the values that a rollback would bring back and the views that have yet to be saved. */
     long settingBytes() {
-        return settings.sizeInBytes() + (savepoints == null ? 0 : savepoints.sizeInBytes());
+        return settings.sizeInBytes() + views.sizeInBytes() + (savepoints == null ? 0 : savepoints.sizeInBytes());
     }
 
     void savepoint(String name) {
@@ -145,6 +161,7 @@ final class Transaction {
     void rollBackTo(String name) {
         requireBlock("ROLLBACK TO SAVEPOINT");
         savepoints.rollBackTo(name);
+        views.dropRolledBack();
         state = State.EXPLICIT;
     }
 

@@ -85,7 +85,7 @@ SELECT CASE WHEN name1 !~* '^ *((pg_catalog|"pg_catalog"|public)\.)?("\w+"|[a-z_
             THEN cutline_private.unsupported('this spelling of a regtype')
             ELSE coalesce(known_type(name1),
                           CASE WHEN bare_type(name1) LIKE '% %' OR is_keyword(bare_type(name1)) OR is_other_type(bare_type(name1))
-                                    OR replace(ltrim(bare_type(name1), '_'), 'public.', '') IN (SELECT index_name FROM cutline.indices)
+                                    OR replace(ltrim(bare_type(name1), '_'), 'public.', '') IN (SELECT table_name FROM cutline.tables)
                                THEN cutline_private.unsupported('this type as a regtype')::int END) END::oid;
 FUNCTION regtypeout(oid1) AS
 SELECT coalesce((SELECT data_type FROM cutline_private.types_and_arrays WHERE oid = oid1),
@@ -174,6 +174,11 @@ FUNCTION pg_function_is_visible(object1) AS SELECT true;
 FUNCTION pg_collation_is_visible(object1) AS SELECT true;
 FUNCTION pg_relation_is_publishable(table1) AS SELECT false;
 
+-- A view's query is shown as it was written.
+
+FUNCTION pg_get_viewdef(object1) AS SELECT (SELECT ' ' || definition || ';' FROM cutline.tables WHERE oid = object1::regclass);
+FUNCTION pg_get_viewdef(object1, pretty2) AS SELECT pg_get_viewdef(object1);
+
 -- Sizes and counts are not known to the node that answers, and are NULL.
 
 FUNCTION pg_stat_get_numscans(object1) AS SELECT NULL::bigint;
@@ -202,8 +207,6 @@ FUNCTION pg_get_expr(tree1, table2) AS SELECT NULL::text;
 FUNCTION pg_get_expr(tree1, table2, pretty3) AS SELECT NULL::text;
 FUNCTION pg_get_constraintdef(object1) AS SELECT NULL::text;
 FUNCTION pg_get_constraintdef(object1, pretty2) AS SELECT NULL::text;
-FUNCTION pg_get_viewdef(object1) AS SELECT NULL::text;
-FUNCTION pg_get_viewdef(object1, pretty2) AS SELECT NULL::text;
 FUNCTION pg_get_triggerdef(object1) AS SELECT NULL::text;
 FUNCTION pg_get_triggerdef(object1, pretty2) AS SELECT NULL::text;
 FUNCTION pg_get_ruledef(object1) AS SELECT NULL::text;

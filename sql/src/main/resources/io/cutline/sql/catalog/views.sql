@@ -87,12 +87,18 @@ SELECT oid, typname, 11 AS typnamespace, 10 AS typowner, bytes AS typlen, bytes 
        left(input, -2) || 'send' AS typsend, 'i' AS typalign, 'p' AS typstorage, -1 AS typtypmod, collation_oid AS typcollation
 FROM cutline_private.types_and_arrays;
 
--- Indices and their fields.
+-- Indices and saved views, and their columns.
 
 VIEW pg_catalog.pg_class AS
-SELECT oid, index_name AS relname, 2200 AS relnamespace, 10 AS relowner, 2 AS relam, -1 AS reltuples, 'p' AS relpersistence,
-       'r' AS relkind, fields AS relnatts, true AS relispopulated, 'd' AS relreplident
-FROM cutline.indices;
+SELECT oid, table_name AS relname, 2200 AS relnamespace, 10 AS relowner, -1 AS reltuples, 'p' AS relpersistence,
+       CASE WHEN definition IS NULL THEN 2 ELSE 0 END AS relam, CASE WHEN definition IS NULL THEN 'r' ELSE 'v' END AS relkind,
+       columns AS relnatts, definition IS NOT NULL AS relhasrules, true AS relispopulated,
+       CASE WHEN definition IS NULL THEN 'd' ELSE 'n' END AS relreplident
+FROM cutline.tables;
+
+VIEW pg_catalog.pg_views AS
+SELECT 'public' AS schemaname, table_name AS viewname, 'cutline' AS viewowner, ' ' || definition || ';' AS definition
+FROM cutline.tables WHERE definition IS NOT NULL;
 
 VIEW pg_catalog.pg_tables AS
 SELECT 'public' AS schemaname, index_name AS tablename, 'cutline' AS tableowner, false AS hasindexes, false AS hasrules,
@@ -106,13 +112,13 @@ VIEW pg_catalog.pg_statio_all_tables AS SELECT relid, schemaname, relname FROM p
 VIEW pg_catalog.pg_statio_user_tables AS SELECT relid, schemaname, relname FROM pg_catalog.pg_stat_all_tables;
 
 VIEW pg_catalog.pg_attribute AS
-SELECT index_oid AS attrelid, field_name AS attname, oid AS atttypid, -1 AS attstattarget, bytes AS attlen, number AS attnum,
+SELECT table_oid AS attrelid, column_name AS attname, oid AS atttypid, -1 AS attstattarget, bytes AS attlen, number AS attnum,
        (category = 'A')::int AS attndims, -1 AS atttypmod, bytes BETWEEN 1 AND 8 AS attbyval, 'i' AS attalign, 'p' AS attstorage,
        true AS attislocal, collation_oid AS attcollation
-FROM cutline.fields JOIN cutline_private.types_and_arrays USING (data_type);
+FROM cutline.columns JOIN cutline_private.types_and_arrays USING (data_type);
 
 VIEW cutline_private.relations AS
-SELECT oid, index_name AS relname, 'public' AS nspname FROM cutline.indices
+SELECT oid, table_name AS relname, 'public' AS nspname FROM cutline.tables
 UNION ALL SELECT oid, relname, nspname FROM cutline.catalog_relations;
 
 VIEW pg_catalog.pg_stat_activity AS
@@ -125,9 +131,15 @@ VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, nspname AS schema_name, 'cutline' AS schema_owner FROM pg_catalog.pg_namespace;
 
 VIEW information_schema.tables AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, index_name AS table_name,
-       'BASE TABLE' AS table_type, 'NO' AS is_insertable_into, 'NO' AS is_typed
-FROM cutline.indices;
+SELECT current_database() AS table_catalog, 'public' AS table_schema, table_name,
+       CASE WHEN definition IS NULL THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type, 'NO' AS is_insertable_into, 'NO' AS is_typed
+FROM cutline.tables;
+
+VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name, definition AS view_definition,
+       'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into, 'NO' AS is_trigger_updatable,
+       'NO' AS is_trigger_deletable, 'NO' AS is_trigger_insertable_into
+FROM pg_catalog.pg_views;
 
 VIEW information_schema.table_privileges AS
 SELECT 'cutline' AS grantor, current_user AS grantee, table_catalog, table_schema, table_name, 'SELECT' AS privilege_type,
@@ -137,13 +149,13 @@ FROM information_schema.tables;
 VIEW information_schema.role_table_grants AS SELECT * FROM information_schema.table_privileges;
 
 VIEW information_schema.columns AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, index_name AS table_name, field_name AS column_name,
+SELECT current_database() AS table_catalog, 'public' AS table_schema, table_name, column_name,
        number AS ordinal_position, 'YES' AS is_nullable, CASE WHEN category = 'A' THEN 'ARRAY' ELSE data_type END AS data_type,
        bits AS numeric_precision, CASE WHEN bits > 0 THEN 2 END AS numeric_precision_radix, scale AS numeric_scale,
        CASE WHEN category = 'D' THEN 3 END AS datetime_precision, current_database() AS udt_catalog,
        'pg_catalog' AS udt_schema, typname AS udt_name, number AS dtd_identifier, 'NO' AS is_self_referencing,
        'NO' AS is_identity, 'NO' AS identity_cycle, 'NEVER' AS is_generated, 'NO' AS is_updatable
-FROM cutline.fields JOIN cutline_private.types_and_arrays USING (data_type);
+FROM cutline.columns JOIN cutline_private.types_and_arrays USING (data_type);
 
 VIEW information_schema.element_types AS
 SELECT table_catalog AS object_catalog, table_schema AS object_schema, table_name AS object_name, 'TABLE' AS object_type,

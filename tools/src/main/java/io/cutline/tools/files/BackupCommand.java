@@ -38,6 +38,9 @@ public final class BackupCommand implements Callable<Integer> {
         Map<String, List<String>> columns = new LinkedHashMap<>();
         try (BackupWriter writer = new BackupWriter(dir);
                 CutReader reader = new CutReader(options.node())) {
+            // Before the mappings, so that these have every field that a view knows.
+            List<Views.View> views =
+                    Views.over(names, true, Views.read(options.node().rest()));
             for (String name : names) {
                 described.put(name, describe(name));
                 if (described.get(name).aliases().has(name)) {
@@ -56,7 +59,7 @@ public final class BackupCommand implements Callable<Integer> {
             List<Manifest.Index> indices = names.stream()
                     .map(name -> entry(name, described.get(name), columns.get(name), writer, contents.get(name)))
                     .toList();
-            writer.finish(new Manifest(Manifest.FORMAT, taken, reader.cut(), indices, templates));
+            writer.finish(new Manifest(Manifest.FORMAT, taken, reader.cut(), indices, templates, views));
             indices.forEach(index -> System.out.printf(
                     "%s: %,d documents%n", index.name(), index.contents().documents()));
         }

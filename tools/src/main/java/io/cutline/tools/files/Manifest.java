@@ -9,8 +9,15 @@ import java.util.Map;
  *
  * @param cut with each shard's last sequence number
  * @param templates null before format 3
+ * @param views likewise
  */
-record Manifest(int format, String taken, JsonNode cut, List<Index> indices, List<Templates.Template> templates) {
+record Manifest(
+        int format,
+        String taken,
+        JsonNode cut,
+        List<Index> indices,
+        List<Templates.Template> templates,
+        List<Views.View> views) {
     static final int FORMAT = 3;
 
     /**

@@ -67,6 +67,11 @@ public final class RestoreCommand implements Callable<Integer> {
             }
         }
         restoreAliases(indices);
+        if (manifest.views() != null) {
+            Views.restore(
+                    options.node().rest(),
+                    names.isEmpty() ? manifest.views() : Views.over(names, false, manifest.views()));
+        }
         if (names.isEmpty() && manifest.templates() != null) {
             Templates.restore(options.node().rest(), manifest.templates());
         }

@@ -11,6 +11,8 @@ import io.cutline.core.expr.value.Zone;
 import io.cutline.core.expr.value.Zones;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Writes the session's time zone into each call that depends on it, as a last argument. So an expression means the same on
@@ -19,6 +21,9 @@ import java.util.List;
 final class SessionZone {
     private final Zone zone;
     private boolean used;
+
+    /** Present while the text in hand was written in another session. */
+    private Optional<Zone> ofLiterals = Optional.empty();
 
     SessionZone(Zone zone) {
         this.zone = zone;
@@ -29,8 +34,21 @@ final class SessionZone {
         return used;
     }
 
+    <T> T readingLiteralsIn(Zone written, Supplier<T> work) {
+        Optional<Zone> outer = ofLiterals;
+        ofLiterals = Optional.of(written);
+        try {
+            return work.get();
+        } finally {
+            ofLiterals = outer;
+        }
+    }
+
     /** As {@link Coercion#convert}, but in this zone. */
     Expr convert(Expr expr, Type type) {
+        if (expr.type() == Type.UNKNOWN && ofLiterals.isPresent()) {
+            return new SessionZone(ofLiterals.get()).convert(expr, type);
+        }
         boolean depends = dependsOnZone(expr, type);
         used |= depends;
         if (!depends || zone.isUtc()) {

@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -105,6 +106,11 @@ public final class Typing {
     /** Whether the statement's expressions hold only in the session's time zone, once it is bound. */
     public boolean usesZone() {
         return zone.isUsed();
+    }
+
+    /** For a view, whose literals mean the instants that they did to its author. All else goes by the session's zone. */
+    public <T> T readingLiteralsIn(Zone written, Supplier<T> work) {
+        return zone.readingLiteralsIn(written, work);
     }
 
     /** An explicit cast. The modifiers are those of {@code numeric(p, s)} or {@code varchar(n)}. */

@@ -1,0 +1,98 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.tools.client.RestClient;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** A cluster's saved views, as a backup keeps them. */
+final class Views {
+    private static final int NOT_FOUND = 404;
+
+    /** @param indices those that it names itself, like the {@code views} */
+    record View(String name, List<String> indices, List<String> views, String statement) {}
+
+    private Views() {}
+
+    /** All that the user may see, each after those that it reads. A backup is also taken of a version that has no views. */
+    static List<View> read(RestClient rest) {
+        RestClient.Response response =
+                rest.sql("SELECT view_name, indices, views, statement FROM cutline.views ORDER BY number");
+        return response.status() == NOT_FOUND
+                ? List.of()
+                : response.require()
+                        .required("rows")
+                        .valueStream()
+                        .map(row -> new View(
+                                row.get(0).asText(),
+                                names(row.get(1)),
+                                names(row.get(2)),
+                                row.get(3).asText()))
+                        .toList();
+    }
+
+    private static List<String> names(JsonNode array) {
+        return array.valueStream().map(JsonNode::asText).toList();
+    }
+
+    /**
+     * Those that read any of these indices, and the views that those need.
+     *
+     * @param andUnattached whether to take those that read no index at all too
+     */
+    static List<View> over(Set<String> indices, boolean andUnattached, List<View> all) {
+        Map<String, Set<String>> under = new HashMap<>();
+        Set<String> chosen = new HashSet<>();
+        for (View view : all) {
+            Set<String> own = new HashSet<>(view.indices());
+            view.views().forEach(inner -> own.addAll(under.get(inner)));
+            under.put(view.name(), own);
+            if (own.isEmpty() ? andUnattached : !Collections.disjoint(own, indices)) {
+                chosen.add(view.name());
+            }
+        }
+        for (View view : all.reversed()) {
+            if (chosen.contains(view.name())) {
+                chosen.addAll(view.views());
+            }
+        }
+        return all.stream().filter(view -> chosen.contains(view.name())).toList();
+    }
+
+    /** One whose name is in use is left to that, and one that lacks a table is left out. So is any that reads either, unless that is unchanged. */
+    static void restore(RestClient rest, List<View> views) {
+        Set<String> existing = views.isEmpty()
+                ? Set.of()
+                : read(rest).stream().map(View::statement).collect(Collectors.toSet());
+        Set<String> restored = new HashSet<>();
+        for (View view : views) {
+            Optional<String> obstacle = existing.contains(view.statement())
+                    ? Optional.empty()
+                    : restored.containsAll(view.views())
+                            ? create(rest, view)
+                            : Optional.of("it reads a view that was not");
+            if (obstacle.isEmpty()) {
+                restored.add(view.name());
+            }
+            System.out.printf(
+                    "The view %s %s%n",
+                    view.name(), obstacle.map(why -> "was not restored: " + why).orElse("is as in the backup"));
+        }
+    }
+
+    /** Gives the reason for a refusal. */
+    private static Optional<String> create(RestClient rest, View view) {
+        RestClient.Response response = rest.sql(view.statement());
+        if (Set.of(400, 403, NOT_FOUND).contains(response.status())) {
+            return Optional.of(response.json().at("/error/reason").asText());
+        }
+        response.require();
+        return Optional.empty();
+    }
+}
