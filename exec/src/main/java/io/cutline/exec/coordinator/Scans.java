@@ -90,6 +90,7 @@ final class Scans implements PhysicalPlanner.Counts {
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
     private final List<String> notes = new CopyOnWriteArrayList<>();
     private final Map<String, Double> documents = new ConcurrentHashMap<>();
+    private final Map<String, Integer> workers = new ConcurrentHashMap<>();
     private volatile boolean draining;
 
     /** Only one thread can wait for an idle reader. */
@@ -408,7 +409,11 @@ final class Scans implements PhysicalPlanner.Counts {
     /** One of each set of nodes that hold the same shards. */
     @Override
     public int workers(String name) {
-        List<GroupInfo> groups = query.indices().get(name).groups();
+        return workers.computeIfAbsent(
+                name, _ -> setsAmong(query.indices().get(name).groups()));
+    }
+
+    private static int setsAmong(List<GroupInfo> groups) {
         long nodes = groups.stream()
                 .flatMap(group -> group.readers().stream())
                 .distinct()

@@ -18,7 +18,9 @@ import io.cutline.plan.physical.Step;
 import io.cutline.plan.physical.TopNPushdown;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ScanSpec;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,6 +41,9 @@ final class TopNPushdownRun {
     private final Context context;
     private final List<ScanSpec.BloomPredicate> bloomPredicates = new ArrayList<>();
 
+    /** Whether a node has declined to sift by numbers. */
+    private boolean declined;
+
     TopNPushdownRun(
             TopNPushdown candidates,
             PhysicalPlan physicalPlan,
@@ -56,12 +61,17 @@ final class TopNPushdownRun {
     /** Gives the sink all its rows and says so, or gives it none. It does not finish the sink. */
     boolean answer(Sink out) {
         try (Memory held = context.memory().part()) {
-            for (TopNPushdown.Try attempt : candidates.tries()) {
-                Optional<Boolean> answered = attempt.bloomFiltered() && bloomPredicates.isEmpty()
-                        ? answerByNumbers(attempt, out)
-                        : Optional.empty();
-                if (answered.isEmpty() && attempt.bloomFiltered() && bloomPredicates.isEmpty() && !sketch(held)) {
-                    return false;
+            Deque<TopNPushdown.Try> tries = new ArrayDeque<>(candidates.tries());
+            while (!tries.isEmpty()) {
+                TopNPushdown.Try attempt = tries.remove();
+                boolean needsSketch = attempt.bloomFiltered() && bloomPredicates.isEmpty();
+                Optional<Boolean> answered = needsSketch ? answerByNumbers(attempt, out) : Optional.empty();
+                if (answered.isEmpty() && needsSketch) {
+                    if (declined && answersUnsifted(tries, out)) {
+                        return true;
+                    } else if (!sketch(held)) {
+                        return false;
+                    }
                 }
                 if (answered.orElseGet(() -> answer(attempt, out))) {
                     return true;
@@ -69,6 +79,14 @@ final class TopNPushdownRun {
             }
             return false;
         }
+    }
+
+    /** Takes the next such try out of its turn, which was priced for numbers. Sketches in their place cost many times as much. */
+    private boolean answersUnsifted(Deque<TopNPushdown.Try> tries, Sink out) {
+        Optional<TopNPushdown.Try> next =
+                tries.stream().filter(attempt -> !attempt.bloomFiltered()).findFirst();
+        next.ifPresent(tries::remove);
+        return next.isPresent() && answer(next.get(), out);
     }
 
     /** False if a side turns out to have so few keys that they had better drive. */
@@ -99,8 +117,11 @@ final class TopNPushdownRun {
             return Optional.of((Pipeline.Scan) sorted.source())
                     .filter(_ -> scans.mayNumber())
                     .flatMap(scan -> NumberedJoin.sifting(scan, candidates.sketches(), sorted.steps(), scans))
-                    .filter(join -> new NumberedJoinRun(join, sorted, physicalPlan, scans, PipelineRunner.Observer.NONE)
-                            .answer(context, best))
+                    .filter(join -> {
+                        declined = !new NumberedJoinRun(join, sorted, physicalPlan, scans, PipelineRunner.Observer.NONE)
+                                .answer(context, best);
+                        return !declined;
+                    })
                     .map(_ -> join(attempt, best, Optional.empty(), out));
         }
     }

@@ -57,6 +57,9 @@ final class Costs {
     /** A smaller index looks keys up in a projection about as fast as they could be located, and in one step. */
     static final double LOCATED_DOCUMENTS = 1_000_000;
 
+    /** So many can each learn a small index's keys for next to nothing. */
+    static final int FEW_WORKERS = 16;
+
     /** An origin selects a number. */
     static final double PER_NUMBER = 8;
     /** Each worker receives it, and finds where its rows lie. */

@@ -24,7 +24,18 @@ public sealed interface KeySet {
     String describe(int maxTerms);
 
     /** The index that the keys go to. */
-    record Receivers(double documents, int workers) {}
+    record Receivers(double documents, int workers) {
+        /**
+         * Whether they should have a join index for an origin of this size. Each must learn all its keys, and again with each epoch.
+         * Many workers that each have fewer rows than that are repaid only by a large origin, whose keys would be far dearer to send.
+         */
+        boolean suit(double originDocuments) {
+            return originDocuments <= documents
+                    && (workers <= Costs.FEW_WORKERS
+                            || originDocuments * workers <= documents
+                            || originDocuments >= Costs.LOCATED_DOCUMENTS);
+        }
+    }
 
     /** The keys themselves, in batches under the cap on terms. */
     record Listed(KeyFilter filter, long size, long bytes) implements KeySet {

@@ -87,7 +87,7 @@ public record NumberedJoin(
                 .mapToObj(at -> candidate(plan, pipeline, at))
                 .flatMap(Optional::stream)
                 .filter(side -> isWhole(side.origin, facts) && isOnlyReader(plan, pipeline, side.probe.table()))
-                .filter(side -> documents(side.origin) <= documents(scan))
+                .filter(side -> suits(side.origin, scan, facts))
                 .toList();
         Optional<Candidate> driver = possible.stream()
                 .filter(side -> !side.probe.keepsUnmatchedInput())
@@ -127,8 +127,7 @@ public record NumberedJoin(
             Column column = columns.get(sketch.column());
             if (!isWhole(origin, facts)
                     || !canMeet(key, column)
-                    || !(facts.isForced()
-                            || (documents(origin) <= documents(scan) && isNearlyUnique(origin, key, 0, facts)))) {
+                    || !(facts.isForced() || (suits(origin, scan, facts) && isNearlyUnique(origin, key, 0, facts)))) {
                 return Optional.empty();
             }
             // At a position of its own, so that the output has the key and no tag.
@@ -145,6 +144,10 @@ public record NumberedJoin(
     /** Whether a scan for a list of keys may be worth finding their numbers first. */
     public static boolean mayLocate(Pipeline.Scan scan, PhysicalPlanner.Counts facts) {
         return (facts.isForced() || documents(scan) >= Costs.LOCATED_DOCUMENTS) && isWhole(scan, facts);
+    }
+
+    private static boolean suits(Pipeline.Scan origin, Pipeline.Scan scan, PhysicalPlanner.Counts facts) {
+        return new KeySet.Receivers(documents(scan), facts.workers(scan.index())).suit(documents(origin));
     }
 
     /** Where another table's keys find fewer rows, those should drive. */

@@ -22,8 +22,7 @@ final class TopNPushdownCosts {
     private final double sortedRows;
     private final int shards;
     private final KeySet.Receivers receivers;
-    /** An index of no more documents is taken to send its keys as numbers. */
-    private final double mostNumbered;
+
     /** The share of the sorted scan's rows that survive the joins. */
     private final double surviving;
 
@@ -36,7 +35,7 @@ final class TopNPushdownCosts {
         shards = sorted.shards();
         receivers = new KeySet.Receivers(
                 sorted.documents(), estimates.counts().workers(lineage.scan().index()));
-        mostNumbered = estimates.counts().mayNumber() ? sorted.documents() : 0;
+
         sortedRows = Math.max(1, sorted.rows());
         surviving = Math.min(1, estimates.of(input, List.of()).rows() / sortedRows);
         for (Lineage.Partner partner : lineage.partners()) {
@@ -54,7 +53,7 @@ final class TopNPushdownCosts {
                                             only(source, column),
                                             size.rows(),
                                             possible,
-                                            size.documents() <= mostNumbered));
+                                            estimates.counts().mayNumber() && receivers.suit(size.documents())));
                                 }
                             }));
         }

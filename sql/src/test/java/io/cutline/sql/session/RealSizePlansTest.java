@@ -51,9 +51,15 @@ class RealSizePlansTest {
         final Map<String, Double> passing = new HashMap<>(Map.of("buyers", 1 / 3.0));
         private final Map<List<String>, ColumnStatistics> statistics = new HashMap<>();
         private final SplittableRandom random;
+        double scale = 1;
+        int sets = 16;
 
         Coordinator(long seed) {
             random = new SplittableRandom(seed);
+        }
+
+        PhysicalPlan plan(Engine.Query query) {
+            return new Replanner(query.plan(), new Binding(query.params(), 0), this, false).current();
         }
 
         double joinedOrders() {
@@ -68,7 +74,7 @@ class RealSizePlansTest {
         public Estimate estimate(String index, ScanSpec scan) {
             Estimate all = INDICES.get(index);
             double share = scan.filter().equals(Expr.TRUE) ? 1 : passing.get(index);
-            return new Estimate(share * all.rows(), all.documents(), all.shards());
+            return new Estimate(scale * share * all.rows(), scale * all.documents(), all.shards());
         }
 
         @Override
@@ -90,7 +96,7 @@ class RealSizePlansTest {
 
         @Override
         public int workers(String index) {
-            return index.equals("buyers") ? 8 : 16;
+            return index.equals("buyers") ? 8 : sets;
         }
 
         @Override
@@ -99,22 +105,25 @@ class RealSizePlansTest {
         }
     }
 
-    /** For any share of the suppliers up to an eighth, and for shares of the orders between these. */
-    private static void assertEveryPlan(
-            String sql, double leastOrders, double mostOrders, BiPredicate<PhysicalPlan, Coordinator> isGood) {
+    private static Engine.Query compile(String sql) {
         FakeNode node = new FakeNode();
         try (Session session = node.service().open(Map.of())) {
             session.run(sql).next();
         }
-        Engine.Query query = node.queries.getLast();
+        return node.queries.getLast();
+    }
+
+    /** For any share of the suppliers up to an eighth, and for shares of the orders between these. */
+    private static void assertEveryPlan(
+            String sql, double leastOrders, double mostOrders, BiPredicate<PhysicalPlan, Coordinator> isGood) {
+        Engine.Query query = compile(sql);
         List<Map<String, Double>> bad = new ArrayList<>();
         for (int seed = 0; seed < 48; seed++) {
             Coordinator counts = new Coordinator(seed);
             for (int run = 0; run < 20; run++) {
                 counts.passing.put("suppliers", counts.between(1e-4, 0.125));
                 counts.passing.put("orders", counts.between(leastOrders, mostOrders));
-                if (!isGood.test(
-                        new Replanner(query.plan(), new Binding(query.params(), 0), counts, false).current(), counts)) {
+                if (!isGood.test(counts.plan(query), counts)) {
                     bad.add(Map.copyOf(counts.passing));
                 }
             }
@@ -175,5 +184,16 @@ class RealSizePlansTest {
                                 && (top.tries().size() > 1
                                         || top.tries().getFirst().bloomFiltered())
                         : counts.passing.get("suppliers") < 5e-4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 85})
+    void aThousandthOfTheDataGoesByNumbersOnlyAmongFewWorkers(int sets) {
+        Coordinator counts = new Coordinator(0);
+        counts.scale = 1e-3;
+        counts.sets = sets;
+        counts.passing.put("suppliers", 0.03);
+        PhysicalPlan plan = counts.plan(compile("SELECT count(*)" + JOIN + "WHERE" + CHOSEN));
+        assertThat(NumberedJoin.of(plan, plan.answer(), counts).isPresent()).isEqualTo(sets == 2);
     }
 }
