@@ -15,6 +15,7 @@ final class Edges {
     private static final int PLAIN = ADVANCE + 2;
 
     private static final int CHUNK_WORDS = 64;
+    private static final long EVEN_BITS = 0x5555_5555_5555_5555L;
 
     /** From here on plain words are as short, since some edges come in pairs. */
     private static final int MOST_EDGES_IN_CHUNK = 12 * CHUNK_WORDS;
@@ -25,8 +26,10 @@ final class Edges {
     }
 
     private final Words sink;
-    private int block;
-    private long edges;
+
+    // The words that have been read and not yet given, and their edges. The last may get more.
+    private final int[] blocks = new int[CHUNK_WORDS + 1];
+    private final long[] edges = new long[CHUNK_WORDS + 1];
 
     /** All ones while within a run. */
     private long inside;
@@ -98,44 +101,53 @@ final class Edges {
     }
 
     static void decode(byte[] encoded, Words sink) {
-        ByteArrayDataInput in = new ByteArrayDataInput(encoded);
-        Edges set = new Edges(sink);
+        new Edges(sink).read(new ByteArrayDataInput(encoded));
+    }
+
+    /** Whether an edge lies in the same word as the one before is hard to predict, so that takes no branch. */
+    private void read(ByteArrayDataInput in) {
         int place = 0;
+        int last = 0;
         while (!in.eof()) {
             int token = in.readByte() & 0xFF;
             if (token < ADVANCE) {
                 place += token >>> 1;
-                set.moveTo(place >>> 6);
-                set.edges |= (1L + 2L * (token & 1)) << place;
+                last = add(last, place >>> 6, (1L + 2L * (token & 1)) << place);
             } else if (token == PLAIN) {
                 for (int word = in.readVInt(), end = word + CHUNK_WORDS; word < end; word++) {
-                    set.moveTo(word);
-                    set.edges = in.readLong();
+                    last = add(last, word, in.readLong());
                 }
             } else {
                 place += token == ADVANCE ? GAPS : GAPS * in.readVInt();
             }
         }
-        set.moveTo(set.block + 1);
+        give(add(last, blocks[last] + 1, 0));
     }
 
-    private void moveTo(int next) {
-        if (next == block) {
-            return;
+    /** Takes the position of the last word, and gives it. */
+    private int add(int last, int block, long more) {
+        long isNew = (blocks[last] - block) >> 31;
+        int at = last - (int) isNew;
+        edges[at] = (edges[last] & ~isNew) | more;
+        blocks[at] = block;
+        return at < CHUNK_WORDS ? at : give(at);
+    }
+
+    /** Gives the words before the last, which becomes the first. */
+    private int give(int last) {
+        for (int i = 0; i < last; i++) {
+            // Each odd edge, less the even one before it, is the bits between them.
+            long keys = (Long.expand(EVEN_BITS << 1, edges[i]) - Long.expand(EVEN_BITS, edges[i])) ^ inside;
+            inside = keys >> 63;
+            if (keys != 0) {
+                sink.accept(blocks[i], keys);
+            }
+            for (int within = blocks[i] + 1; within < (blocks[i + 1] & (int) inside); within++) {
+                sink.accept(within, inside);
+            }
         }
-        long keys = edges;
-        for (int shift = 1; shift < Long.SIZE; shift *= 2) {
-            keys ^= keys << shift;
-        }
-        keys ^= inside;
-        inside = keys >> 63;
-        if (keys != 0) {
-            sink.accept(block, keys);
-        }
-        for (int within = block + 1; inside != 0 && within < next; within++) {
-            sink.accept(within, inside);
-        }
-        block = next;
-        edges = 0;
+        blocks[0] = blocks[last];
+        edges[0] = edges[last];
+        return 0;
     }
 }

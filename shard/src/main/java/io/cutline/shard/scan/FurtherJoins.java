@@ -48,8 +48,7 @@ final class FurtherJoins {
     private final class Stage {
         private final Further join;
         private final int number;
-        private final long[] positions = new long[Scan.RUN_ROWS];
-        private final int[] found = new int[Scan.RUN_ROWS];
+        private final TagTable.Found found = new TagTable.Found(Scan.RUN_ROWS);
 
         // What it passes on, and which of its own rows each of those is.
         private final int[] picked = new int[Scan.RUN_ROWS];
@@ -65,21 +64,16 @@ final class FurtherJoins {
 
         boolean join(SlabRows source, int[] given, int[][] earlierTags, int count) {
             TagTable table = join.table();
-            table.read(source.slab, source.rows, given, count, positions, picked, found);
+            int kept = table.read(source.slab, source.rows, given, count, join.keepsUnmatched(), found);
             int[] own = tags[number + 1];
-            int always = join.keepsUnmatched() ? 1 : 0;
-            int kept = 0;
-            for (int i = 0; i < count; i++) {
-                picked[kept] = i;
-                own[kept] = found[i];
-                kept += ~found[i] >>> 31 | always;
-            }
+            System.arraycopy(found.picked, 0, picked, 0, kept);
+            System.arraycopy(found.tags, 0, own, 0, kept);
             size = kept;
             boolean more = passOn(source, given, earlierTags);
-            for (int i = 0; more && table.hasRepeats() && i < count; i++) {
-                int row = i;
-                more = found[i] == TagTable.NO_TAG
-                        || table.laterTags(positions[i], tag -> {
+            for (int i = 0; more && table.hasRepeats() && i < kept; i++) {
+                int row = found.picked[i];
+                more = found.tags[i] == TagTable.NO_TAG
+                        || table.laterTags(found.positions[i], tag -> {
                             picked[size] = row;
                             own[size++] = tag;
                             return size < own.length || passOn(source, given, earlierTags);

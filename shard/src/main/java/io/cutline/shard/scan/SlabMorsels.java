@@ -17,6 +17,7 @@ import io.cutline.shard.slab.Stored;
 import io.cutline.shard.slab.Tally;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,7 +57,10 @@ final class SlabMorsels implements Morsels {
         this.numbers = numbers;
         this.fromPlace = fromPlace;
         this.reservation = reservation;
-        divide(SlabScan.Work.of(projected));
+        // The largest slabs have the keys with most rows, which cannot be divided, so those begin first.
+        divide(SlabScan.Work.of(projected).stream()
+                .sorted(Comparator.comparingInt(work -> -work.slab().runRows().size()))
+                .toList());
     }
 
     private void divide(List<SlabScan.Work> all) {

@@ -43,6 +43,10 @@ record BitFields(MemorySegment memory, int bits) {
         long mask = mask();
         for (int i = 0; i < count; i++) {
             long first = (long) Long.BYTES * width * words[i];
+            if (masks[i] == -1 && 2 * width <= WIDEST_UNALIGNED) {
+                into[i] = sumOfWord(first);
+                continue;
+            }
             long sum = 0;
             for (long left = masks[i]; left != 0; left &= left - 1) {
                 int bit = Long.numberOfTrailingZeros(left) * width;
@@ -50,6 +54,20 @@ record BitFields(MemorySegment memory, int bits) {
             }
             into[i] = sum;
         }
+    }
+
+    /** Of the 64 numbers from this byte on, two from each load. */
+    private long sumOfWord(long first) {
+        long both = (1L << 2 * bits) - 1;
+        long pairs = 0;
+        long seconds = 0;
+        for (int pair = 0; pair < Long.SIZE / 2; pair++) {
+            int bit = 2 * bits * pair;
+            long two = memory.get(Layouts.LONG, first + (bit >>> 3)) >>> (bit & 7) & both;
+            pairs += two;
+            seconds += two >>> bits;
+        }
+        return pairs - (seconds << bits) + seconds;
     }
 
     /** As {@link MaskTest#keep}, for the numbers whose bit is set in a bitmap that reaches them all. */

@@ -113,10 +113,7 @@ final class Planes {
         // By mask: the rows that its planes put within the range, and those that they cannot decide.
         private long[] inside = {};
         private long[] tied = {};
-
-        // The same for one end of the range, by the planes so far.
         private long[] reaching = {};
-        private long[] differing = {};
 
         /** Keeps the loop that only fetches from being compiled away. */
         @SuppressWarnings("unused")
@@ -181,8 +178,7 @@ final class Planes {
 
         /**
          * Keeps {@link #inside} the rows whose highest bits are at least this code's or, if inverted, the others, and adds to {@link #tied}.
-         * From the lowest plane up, each that differs overrules those before. It takes four at a time, and the highest again if there are
-         * too few.
+         * From the lowest plane up, each that differs overrules those before.
          */
         private void compare(long bound, long invert, int[] words, int count) {
             MemorySegment all = memory;
@@ -192,45 +188,52 @@ final class Planes {
                 sum += all.get(Layouts.LONG, stride * words[i]);
             }
             fetched = sum;
-            if (reaching.length < count) {
-                reaching = new long[inside.length];
-                differing = new long[inside.length];
+            long top = bound >>> shift;
+            if (planes == MOST_PLANES) {
+                compareEight(top, invert, words, count);
+                return;
             }
+            // So few planes are the whole column, and leave no ties.
+            reaching = ArrayUtil.growNoCopy(reaching, count);
             Arrays.fill(reaching, 0, count, -1);
-            Arrays.fill(differing, 0, count, shift == 0 ? -1 : 0);
-            for (int plane = 0; plane < planes; plane += 4) {
-                compareFour(bound >>> shift, plane, words, count);
+            for (int plane = 0; plane < planes; plane++) {
+                long bit = -(top >>> plane & 1);
+                for (int i = 0; i < count; i++) {
+                    reaching[i] = overrule(reaching[i], all.get(Layouts.LONG, stride * words[i] + 8L * plane), bit);
+                }
             }
             for (int i = 0; i < count; i++) {
                 inside[i] &= reaching[i] ^ invert;
-                tied[i] |= ~differing[i];
             }
         }
 
-        private void compareFour(long top, int first, int[] words, int count) {
+        /** Written out, since the compiler does not unroll a loop of reads from native memory. */
+        private void compareEight(long top, long invert, int[] words, int count) {
             MemorySegment all = memory;
-            long stride = (long) Long.BYTES * planes;
-            int second = Math.min(first + 1, planes - 1);
-            int third = Math.min(first + 2, planes - 1);
-            int fourth = Math.min(first + 3, planes - 1);
+            long[] bits = new long[MOST_PLANES];
+            Arrays.setAll(bits, plane -> -(top >>> plane & 1));
+            long mayTie = shift == 0 ? 0 : -1;
             for (int i = 0; i < count; i++) {
-                long at = stride * words[i];
-                long a = all.get(Layouts.LONG, at + 8L * first);
-                long b = all.get(Layouts.LONG, at + 8L * second);
-                long c = all.get(Layouts.LONG, at + 8L * third);
-                long d = all.get(Layouts.LONG, at + 8L * fourth);
-                long inA = a ^ -(top >>> first & 1);
-                long inB = b ^ -(top >>> second & 1);
-                long inC = c ^ -(top >>> third & 1);
-                long inD = d ^ -(top >>> fourth & 1);
-                long rows = reaching[i];
-                rows ^= (rows ^ a) & inA;
-                rows ^= (rows ^ b) & inB;
-                rows ^= (rows ^ c) & inC;
-                rows ^= (rows ^ d) & inD;
-                reaching[i] = rows;
-                differing[i] |= inA | inB | inC | inD;
+                long at = 64L * words[i];
+                long a = all.get(Layouts.LONG, at);
+                long b = all.get(Layouts.LONG, at + 8);
+                long c = all.get(Layouts.LONG, at + 16);
+                long d = all.get(Layouts.LONG, at + 24);
+                long rows = overrule(overrule(overrule(a | ~bits[0], b, bits[1]), c, bits[2]), d, bits[3]);
+                long differing = (a ^ bits[0]) | (b ^ bits[1]) | (c ^ bits[2]) | (d ^ bits[3]);
+                a = all.get(Layouts.LONG, at + 32);
+                b = all.get(Layouts.LONG, at + 40);
+                c = all.get(Layouts.LONG, at + 48);
+                d = all.get(Layouts.LONG, at + 56);
+                rows = overrule(overrule(overrule(overrule(rows, a, bits[4]), b, bits[5]), c, bits[6]), d, bits[7]);
+                differing |= (a ^ bits[4]) | (b ^ bits[5]) | (c ^ bits[6]) | (d ^ bits[7]);
+                inside[i] &= rows ^ invert;
+                tied[i] |= ~differing & mayTie;
             }
+        }
+
+        private static long overrule(long reaching, long plane, long bit) {
+            return reaching ^ ((reaching ^ plane) & (plane ^ bit));
         }
 
         /** For at most 64 masks. Those that have any are found first, which spares each a branch. */

@@ -30,7 +30,6 @@ public final class Sought {
         private int[] codes = {};
         private int[] places = {};
         private int[] homes;
-        private int[] handles;
         private int count;
 
         void add(int id, int code, int place) {
@@ -46,7 +45,6 @@ public final class Sought {
 
         void findHomes(Homes all) {
             homes = new int[count];
-            handles = new int[count];
             for (int i = 0; i < count; i++) {
                 homes[i] = all.of(ids[i]);
             }
@@ -98,8 +96,10 @@ public final class Sought {
         return bytes;
     }
 
+    /** About one for each run or lone number, one for each block within a run, and one for each alias. */
     private static int entriesOf(NumberSet set, long mostMembers) {
-        return (int) Math.min(Math.min(set.size(), mostMembers), set.sizeInBytes() + set.size() / 32);
+        long members = Math.min(set.size(), mostMembers);
+        return (int) (Math.min(members, set.sizeInBytes() * 5 / 8) + members / 40);
     }
 
     /** For all the places of a join, whose keys are given homes if they have none. */
@@ -198,22 +198,28 @@ public final class Sought {
         }
 
         private void listAliases() {
-            int[] entries = new int[direct.count + 1];
-            int found = 0;
-            // In a loop of their own, so that the cache misses overlap.
-            long[] chosen = new long[direct.count];
-            for (int entry = 0; entry < direct.count; entry++) {
-                chosen[entry] = direct.slots[entry] & aliases[direct.blocks[entry] - firstBlock];
+            for (int first = 0; first < direct.count; first += Long.SIZE) {
+                // Without a branch, so that the cache misses overlap.
+                long withAliases = 0;
+                for (int entry = first; entry < Math.min(direct.count, first + Long.SIZE); entry++) {
+                    long chosen = aliasesOf(entry);
+                    withAliases |= (chosen | -chosen) >>> 63 << entry;
+                }
+                for (; withAliases != 0; withAliases &= withAliases - 1) {
+                    int entry = first + Long.numberOfTrailingZeros(withAliases);
+                    int block = direct.blocks[entry] - firstBlock;
+                    addEach(
+                            block,
+                            direct.slots[entry],
+                            aliasesOf(entry),
+                            direct.codes[entry],
+                            direct.firstPlaces[entry]);
+                }
             }
-            for (int entry = 0; entry < direct.count; entry++) {
-                entries[found] = entry;
-                found += (int) ((chosen[entry] | -chosen[entry]) >>> 63);
-            }
-            for (int i = 0; i < found; i++) {
-                int entry = entries[i];
-                int block = direct.blocks[entry] - firstBlock;
-                addEach(block, direct.slots[entry], chosen[entry], direct.codes[entry], direct.firstPlaces[entry]);
-            }
+        }
+
+        private long aliasesOf(int entry) {
+            return direct.slots[entry] & aliases[direct.blocks[entry] - firstBlock];
         }
 
         /** Until all are listed, they have their numbers in place of ids. */
@@ -241,7 +247,6 @@ public final class Sought {
                     if (bySlab[slab] == null) {
                         bySlab[slab] = new Wanted(homes.slots(slab), 3 * some.count / (2 * bySlab.length) + 2);
                     }
-                    some.handles[i] = bySlab[slab].count << 6 | (home & 63);
                     bySlab[slab].add(homes.slotOf(home) >>> 6, 1L << home, some.codes[i], some.places[i]);
                 }
             }
@@ -260,11 +265,11 @@ public final class Sought {
 
     /** Leaves out each member whose key an earlier one has, and then those below a place. */
     public Sought firstsFrom(int place) {
-        visitRepeats(0, (home, handle, _, _) -> {
-            if (home != Homes.NONE) {
-                bySlab[homes.slabOf(home)].leaveOut(handle >>> 6, 1L << handle);
+        for (Wanted wanted : bySlab) {
+            if (wanted != null) {
+                wanted.visitRepeats(0, (handle, _) -> wanted.leaveOut(handle >>> 6, 1L << handle));
             }
-        });
+        }
         for (Wanted wanted : bySlab) {
             for (int entry = 0; place > 0 && wanted != null && entry < wanted.count; entry++) {
                 wanted.leaveOut(entry, lowest(wanted.slots[entry], place - wanted.firstPlaces[entry]));
@@ -276,45 +281,26 @@ public final class Sought {
     /** As {@link Morsels#repeats}, among the places from this one on. */
     public Morsels.Repeats repeats(int fromPlace) {
         LongStream.Builder pairs = LongStream.builder();
-        visitRepeats(fromPlace, (_, _, place, first) -> pairs.add((long) place << Integer.SIZE | first));
-        long[] sorted = pairs.build().sorted().toArray();
-        return new Morsels.Repeats(Halves.high(sorted), Halves.low(sorted));
-    }
-
-    private interface RepeatVisitor {
-        void visit(int home, int handle, int place, int firstPlace);
-    }
-
-    /** At most one member of a key is at its home, so any that repeats is a detour, or is repeated by one. */
-    private void visitRepeats(int fromPlace, RepeatVisitor visitor) {
-        LongIntHashMap firstPlaces =
-                new LongIntHashMap(detours.stream().mapToInt(some -> some.count).sum());
+        for (Wanted wanted : bySlab) {
+            if (wanted != null) {
+                wanted.visitRepeats(
+                        fromPlace,
+                        (handle, first) ->
+                                pairs.add((long) wanted.place(handle) << Integer.SIZE | wanted.place(first)));
+            }
+        }
+        LongIntHashMap homeless = new LongIntHashMap();
         for (Detours some : detours) {
             for (int i = 0; i < some.count; i++) {
-                int place = some.places[i];
-                if (some.ids[i] == KeyIds.NONE || place < fromPlace) {
-                    continue;
-                }
-                int first = firstPlaces.getOrDefault(some.ids[i], -1);
-                if (first < 0) {
-                    first = firstOf(some.homes[i], place, fromPlace, visitor);
-                    firstPlaces.put(some.ids[i], first);
-                }
-                if (first < place) {
-                    visitor.visit(some.homes[i], some.handles[i], place, first);
+                if (some.homes[i] == Homes.NONE
+                        && some.ids[i] != KeyIds.NONE
+                        && some.places[i] >= fromPlace
+                        && !homeless.putIfAbsent(some.ids[i], some.places[i])) {
+                    pairs.add((long) some.places[i] << Integer.SIZE | homeless.get(some.ids[i]));
                 }
             }
         }
-    }
-
-    /** The lower of a key's first detour and the member at its home. If that member is the later, it is visited. */
-    private int firstOf(int home, int place, int fromPlace, RepeatVisitor visitor) {
-        Wanted wanted = home == Homes.NONE ? null : bySlab[homes.slabOf(home)];
-        int handle = wanted == null ? -1 : wanted.handleOf(homes.slotOf(home));
-        int atHome = handle < 0 ? -1 : wanted.place(handle);
-        if (atHome > place) {
-            visitor.visit(home, handle, atHome, place);
-        }
-        return atHome < fromPlace ? place : Math.min(atHome, place);
+        long[] sorted = pairs.build().sorted().toArray();
+        return new Morsels.Repeats(Halves.high(sorted), Halves.low(sorted));
     }
 }

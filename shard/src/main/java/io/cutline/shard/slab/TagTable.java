@@ -17,11 +17,14 @@ public final class TagTable {
 
     private static final byte UNEVEN = -2;
 
+    /** The tag of the very last block, which stands for the rows whose home has not been stored. */
+    private static final byte UNKNOWN = -3;
+
     private final Link link;
     private final Homes homes;
 
-    /** By slab, where its blocks start, and then where the last slab's end. Each slab ends with an empty one. */
-    private final int[] firstBlocks;
+    /** By slab, its first block in the low half, and in the high its last, which is empty. {@link Homes#NONE} has one too. */
+    private final long[] ranges;
 
     private final long[] present;
 
@@ -42,7 +45,7 @@ public final class TagTable {
     public TagTable(Link link, Sought sought, boolean places, MemoryAccount memory) {
         this.link = link;
         homes = sought.homes();
-        firstBlocks = new int[homes.slabs() + 1];
+        int[] firstBlocks = new int[homes.slabs() + 1];
         for (int slab = 0; slab < homes.slabs(); slab++) {
             Wanted wanted = sought.of(slab);
             int last = wanted == null
@@ -51,7 +54,13 @@ public final class TagTable {
             firstBlocks[slab + 1] = firstBlocks[slab] + last + 2;
         }
         memory.add(13L * firstBlocks[homes.slabs()]);
-        present = new long[firstBlocks[homes.slabs()]];
+        present = new long[firstBlocks[homes.slabs()] + 1];
+        ranges = new long[homes.slabOf(Homes.NONE) + 1];
+        Arrays.setAll(
+                ranges,
+                slab -> slab < homes.slabs()
+                        ? (firstBlocks[slab + 1] - 1L) << Integer.SIZE | firstBlocks[slab]
+                        : (present.length - 1L) << Integer.SIZE | (present.length - 1));
         blockTags = new int[present.length];
         LongStream.Builder later = LongStream.builder();
         for (int slab = 0; slab < homes.slabs(); slab++) {
@@ -70,6 +79,7 @@ public final class TagTable {
                 mixed += Long.bitCount(present[block]);
             }
         }
+        evenTags[present.length - 1] = UNKNOWN;
         memory.add(4L * mixed + 8L * repeats.length + repeated.size() / Byte.SIZE);
         mixedTags = new int[mixed];
         for (int slab = 0; slab < homes.slabs() && mixed > 0; slab++) {
@@ -116,42 +126,89 @@ public final class TagTable {
     }
 
     /**
-     * Writes the tag of each row's first member, or {@link #NO_TAG}. Each step has a loop of its own, where its cache misses overlap.
+     * Picks the rows that have a member, or all if {@code always}, and counts them. Each step has a loop of its own, where its cache misses
+     * overlap.
      *
      * @param source the slab's run or its tail
-     * @param positions is left with what {@link #laterTags} takes
-     * @param matched is overwritten
      */
-    public void read(SlabView view, Rows source, int[] rows, int count, long[] positions, int[] matched, int[] tags) {
-        readHomes(view, source, rows, count, positions, matched);
-        int last = evenTags.length - 1;
-        int uneven = 0;
+    public int read(SlabView view, Rows source, int[] rows, int count, boolean always, Found found) {
+        long[] positions = found.positions;
+        int[] picked = found.picked;
+        int[] tags = found.tags;
+        int stored = readHomes(view, source, rows, count, positions);
+        int keep = always ? 1 : 0;
+        int kept = 0;
+        int doubts = 0;
         for (int i = 0; i < count; i++) {
-            int home = (int) positions[i];
-            int slab = homes.slabOf(Math.max(home, 0));
-            int block = Math.min(firstBlocks[slab] + (homes.slotOf(home) >>> 6), firstBlocks[slab + 1] - 1);
-            block = Math.max(block, (home >> 31) & last);
-            positions[i] = block << 6 | (home & 63);
-            tags[i] = evenTags[block];
+            int position = positionOf((int) positions[i] - stored);
+            int tag = evenTags[position >>> 6];
+            positions[kept] = position;
+            picked[kept] = i;
+            tags[kept] = tag;
+            doubts |= tag - NO_TAG;
+            kept += ((tag - NO_TAG) | (NO_TAG - tag)) >>> 31 | keep;
         }
-        for (int i = 0; i < count; i++) {
-            matched[uneven] = i;
-            uneven += (tags[i] - NO_TAG) >>> 31;
+        if (doubts >= 0) {
+            return kept;
         }
+        if (stored > 0) {
+            findUnknown(source, rows, kept, found);
+        }
+        readUneven(kept, found);
+        return always ? kept : found.keepMatched(kept);
+    }
+
+    private int positionOf(int home) {
+        long range = ranges[homes.slabOf(home)];
+        return Math.min((int) range + (homes.slotOf(home) >>> 6), (int) (range >>> Integer.SIZE)) << 6 | (home & 63);
+    }
+
+    /** Writes each row's home, plus what it gives: 1 if they were stored, or else 0. */
+    private int readHomes(SlabView slab, Rows source, int[] rows, int count, long[] into) {
+        Run.LinkedHomes linked = source instanceof Table ? slab.run.retain(link) : null;
+        if (linked == null) {
+            link.readHomes(source, rows, count, into);
+            return 0;
+        }
+        try (NativeMemory _ = linked.memory()) {
+            linked.homes().read(rows, count, into, 0);
+        }
+        return 1;
+    }
+
+    /** A key may have got its home since they were stored. */
+    private void findUnknown(Rows source, int[] rows, int count, Found found) {
+        int lacking = found.listBelow(UNEVEN, count);
+        if (lacking > 0) {
+            int[] theirs = new int[lacking];
+            Arrays.setAll(theirs, n -> rows[found.picked[found.listed[n]]]);
+            long[] known = new long[lacking];
+            link.readHomes(source, theirs, lacking, known);
+            for (int n = 0; n < lacking; n++) {
+                found.positions[found.listed[n]] = positionOf((int) known[n]);
+            }
+        }
+    }
+
+    private void readUneven(int count, Found found) {
+        long[] positions = found.positions;
+        int[] listed = found.listed;
+        int[] tags = found.tags;
+        int uneven = found.listBelow(NO_TAG, count);
         for (int n = 0; n < uneven; n++) {
-            int position = (int) positions[matched[n]];
-            tags[matched[n]] = ((int) (present[position >>> 6] >>> position) & 1) + NO_TAG;
+            int position = (int) positions[listed[n]];
+            tags[listed[n]] = ((int) (present[position >>> 6] >>> position) & 1) + NO_TAG;
         }
-        int found = 0;
+        int matched = 0;
         for (int n = 0; n < uneven; n++) {
-            matched[found] = matched[n];
-            found += tags[matched[n]] - NO_TAG;
+            listed[matched] = listed[n];
+            matched += tags[listed[n]] - NO_TAG;
         }
-        for (int n = 0; n < found; n++) {
-            tags[matched[n]] = blockTags[(int) positions[matched[n]] >>> 6];
+        for (int n = 0; n < matched; n++) {
+            tags[listed[n]] = blockTags[(int) positions[listed[n]] >>> 6];
         }
-        for (int n = 0; n < found; n++) {
-            int i = matched[n];
+        for (int n = 0; n < matched; n++) {
+            int i = listed[n];
             if (tags[i] < 0) {
                 int position = (int) positions[i];
                 tags[i] = mixedTags[~tags[i] + Long.bitCount(present[position >>> 6] & ~(-1L << position))];
@@ -159,27 +216,44 @@ public final class TagTable {
         }
     }
 
-    private void readHomes(SlabView slab, Rows source, int[] rows, int count, long[] into, int[] unknown) {
-        Run.LinkedHomes linked = source instanceof Table ? slab.run.retain(link) : null;
-        if (linked == null) {
-            link.readHomes(source, rows, count, into);
-            return;
+    /** For each row that has been picked. For one thread. */
+    public static final class Found {
+        /** Which of the given rows it is. */
+        public final int[] picked;
+
+        /** The tag of its first member, or {@link #NO_TAG}. */
+        public final int[] tags;
+
+        /** What {@link #laterTags} takes. */
+        public final long[] positions;
+
+        private final int[] listed;
+
+        public Found(int mostRows) {
+            picked = new int[mostRows];
+            tags = new int[mostRows];
+            positions = new long[mostRows];
+            listed = new int[mostRows];
         }
-        try (NativeMemory _ = linked.memory()) {
-            linked.homes().read(rows, count, into, 0);
-        }
-        int lacking = 0;
-        for (int i = 0; i < count; i++) {
-            unknown[lacking] = i;
-            lacking += (int) (--into[i] >>> 63);
-        }
-        if (lacking > 0) {
-            long[] found = new long[lacking];
-            link.readHomes(
-                    source, Arrays.stream(unknown, 0, lacking).map(i -> rows[i]).toArray(), lacking, found);
-            for (int n = 0; n < lacking; n++) {
-                into[unknown[n]] = found[n];
+
+        private int listBelow(int tag, int count) {
+            int size = 0;
+            for (int i = 0; i < count; i++) {
+                listed[size] = i;
+                size += (tags[i] - tag) >>> 31;
             }
+            return size;
+        }
+
+        private int keepMatched(int count) {
+            int kept = 0;
+            for (int i = 0; i < count; i++) {
+                picked[kept] = picked[i];
+                positions[kept] = positions[i];
+                tags[kept] = tags[i];
+                kept += ~tags[i] >>> 31;
+            }
+            return kept;
         }
     }
 

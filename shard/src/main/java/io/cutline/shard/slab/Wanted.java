@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.lucene.internal.hppc.LongIntHashMap;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 
 /**
  * What a scan wants of one slab, as <i>entries</i>: some slots of one block, for members that have one code and consecutive places. A
@@ -145,17 +145,48 @@ public final class Wanted {
     public Runnable leaveOutRepeats() {
         assert done == null;
         done = new long[blocks.length];
-        LongIntHashMap leaders = new LongIntHashMap(count - sorted);
         LongStream.Builder pairs = LongStream.builder();
+        visitRepeats(0, (handle, first) -> {
+            leaveOut(handle >>> 6, 1L << handle);
+            pairs.add((long) first << Integer.SIZE | handle);
+        });
+        return () -> pairs.build()
+                .forEach(pair -> done[(int) pair >>> 6] &= done[(int) (pair >>> Integer.SIZE) >>> 6] | ~(1L << pair));
+    }
+
+    interface RepeatVisitor {
+        void visit(int handle, int firstHandle);
+    }
+
+    /**
+     * Gives each member whose slot one with a lower place has too, and the first of those, among the places from one on. The sorted entries
+     * have no slot twice, and the rest are in the order of their places.
+     */
+    void visitRepeats(int fromPlace, RepeatVisitor visitor) {
+        IntIntHashMap firsts = new IntIntHashMap(count - sorted);
         for (int entry = sorted; entry < count; entry++) {
-            int slot = blocks[entry] << 6 | Long.numberOfTrailingZeros(slots[entry]);
-            int atHome = handleOf(slot);
-            if (atHome >= 0 || !leaders.putIfAbsent(slot, entry)) {
-                done[entry] = slots[entry];
-                pairs.add((long) (atHome >= 0 ? atHome >>> 6 : leaders.get(slot)) << Integer.SIZE | entry);
+            if (firstPlaces[entry] >= fromPlace) {
+                int handle = entry << 6 | Long.numberOfTrailingZeros(slots[entry]);
+                int slot = blocks[entry] << 6 | (handle & 63);
+                int first = firsts.getOrDefault(slot, -1);
+                if (first < 0) {
+                    first = earlierOf(handleOf(slot), handle, fromPlace, visitor);
+                    firsts.put(slot, first);
+                }
+                if (first != handle) {
+                    visitor.visit(handle, first);
+                }
             }
         }
-        return () -> pairs.build().forEach(pair -> done[(int) pair] &= done[(int) (pair >>> Integer.SIZE)]);
+    }
+
+    /** Of a slot's sorted member, or -1, and its first other one. If the sorted one is the later, it is visited. */
+    private int earlierOf(int atHome, int other, int fromPlace, RepeatVisitor visitor) {
+        if (atHome >= 0 && place(atHome) > place(other)) {
+            visitor.visit(atHome, other);
+            return other;
+        }
+        return atHome >= 0 && place(atHome) >= fromPlace ? atHome : other;
     }
 
     /** The handles of the members that have been left out. */
