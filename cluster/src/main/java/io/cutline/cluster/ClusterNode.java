@@ -159,7 +159,7 @@ public final class ClusterNode implements AutoCloseable {
         catalog.listen(betweenReplicas::see);
         histories = own(new Histories(self, transport, discovery, stored, catalog, folder, data::applied));
         StoredStates storedStates = new StoredStates(transport, discovery, stored, metadata::isHalted);
-        snapshots = new SnapshotHost(folder, this::admin);
+        snapshots = new SnapshotHost(folder);
         replicaManager = own(new ReplicaManager(
                 betweenReplicas,
                 health,

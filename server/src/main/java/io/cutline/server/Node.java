@@ -31,6 +31,7 @@ import io.cutline.server.rest.HistoryEndpoints;
 import io.cutline.server.rest.IndexEndpoints;
 import io.cutline.server.rest.QueryEndpoints;
 import io.cutline.server.rest.ReadyEndpoints;
+import io.cutline.server.rest.SnapshotEndpoints;
 import io.cutline.server.rest.SqlEndpoint;
 import io.cutline.server.rest.TemplateEndpoints;
 import io.cutline.server.rest.UserEndpoints;
@@ -39,6 +40,7 @@ import io.cutline.server.security.AuditLog;
 import io.cutline.server.security.Credentials;
 import io.cutline.server.security.Directory;
 import io.cutline.server.security.Security;
+import io.cutline.snapshot.Snapshots;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.session.SqlService;
@@ -81,6 +83,7 @@ public final class Node implements AutoCloseable {
     private final ClusterNode cluster;
     private final CutService cuts;
     private final NamedCuts namedCuts;
+    private final Snapshots snapshots;
     private final QueryEngine engine;
     private final SqlService sessions;
     private final WarmUp warmUp;
@@ -103,6 +106,7 @@ public final class Node implements AutoCloseable {
                 cluster.data(),
                 new SecureRandom());
         namedCuts = new NamedCuts(cluster, cuts, namingThread);
+        snapshots = new Snapshots(cluster, cuts, NodeSetting.SNAPSHOT_ROOT.folder());
         var host = new QueryEngine.Host(
                 cluster.health(),
                 queryThread,
@@ -238,6 +242,7 @@ public final class Node implements AutoCloseable {
         new IndexEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), namedCuts).addTo(router);
         new CutEndpoints(namedCuts).addTo(router);
         new TemplateEndpoints(cluster.catalog(), cluster.admin()).addTo(router);
+        new SnapshotEndpoints(snapshots).addTo(router);
         new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);
         var documents = new DocumentEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), cuts);
         documents.addTo(router);

@@ -68,8 +68,8 @@ final class Fetcher implements Seed.Source {
             String reason = "on node " + parts.transport().self() + ", " + Parts.reasonOf(e);
             LOG.warn("Giving up the restore of index [{}]: {}", index.name(), reason);
             parts.node()
-                    .snapshots()
-                    .submit(_ -> new Command.FailRestore(index.uuid(), reason))
+                    .admin()
+                    .submit(new Command.FailRestore(index.uuid(), reason))
                     .join();
         }
         failingSinceNanos.remove(group.id());

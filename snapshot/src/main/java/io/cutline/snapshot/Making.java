@@ -10,6 +10,7 @@ import io.cutline.cut.Cuts;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.Repository;
+import io.cutline.net.state.SavedViews;
 import io.cutline.snapshot.archive.Archive;
 import io.cutline.snapshot.archive.Begun;
 import io.cutline.snapshot.archive.Definitions;
@@ -173,8 +174,11 @@ public final class Making {
         Map<UUID, Piece> pieces = ImmutableMap.copyOf(archive.each(
                 manifests.keySet(),
                 index -> Map.entry(index, archive.putRecord(Manifest.class, snapshot.id(), manifests.get(index)))));
-        Definitions definitions =
-                new Definitions(request.withGlobalState() ? moment.state().templates() : List.of());
+        Definitions definitions = new Definitions(
+                request.withGlobalState() ? moment.state().templates() : List.of(),
+                SavedViews.over(
+                        moment.state(),
+                        moment.indices().stream().map(IndexInfo::name).toList()));
         Piece defined = archive.putRecord(Definitions.class, snapshot.id(), definitions);
         return new Ended(System.currentTimeMillis(), Optional.empty(), tally(), pieces, Optional.of(defined));
     }

@@ -48,15 +48,12 @@ public final class Repositories {
         if (verified) {
             verify(repository);
         }
-        parts.node()
-                .snapshots()
-                .submit(_ -> new Command.PutRepository(repository))
-                .join();
+        parts.node().admin().submit(new Command.PutRepository(repository)).join();
     }
 
     /** Its snapshots stay where they are. */
     public void delete(String name) {
-        parts.node().snapshots().submit(_ -> new Command.DeleteRepository(name)).join();
+        parts.node().admin().submit(new Command.DeleteRepository(name)).join();
     }
 
     /** Gives the nodes that are up, all of which reach it. */

@@ -13,6 +13,9 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.Repository;
 import io.cutline.net.state.Restoring;
+import io.cutline.net.state.SavedView;
+import io.cutline.net.state.SavedViews;
+import io.cutline.net.state.ViewChange;
 import io.cutline.snapshot.archive.Archive;
 import io.cutline.snapshot.archive.Begun;
 import io.cutline.snapshot.archive.Definitions;
@@ -81,8 +84,8 @@ public final class Restore {
         Definitions definitions =
                 archive.getRecord(Definitions.class, ended.definitions().orElseThrow());
         parts.node()
-                .snapshots()
-                .submit(state -> plan(state, sources, definitions))
+                .admin()
+                .submitPlanned(state -> plan(state, sources, definitions))
                 .join();
     }
 
@@ -106,6 +109,7 @@ public final class Restore {
             IndexRules.checkRoomForGroups(without, index);
             indices.add(index);
         });
+        offerViews(plan, definitions.views());
         if (request.withGlobalState()) {
             definitions
                     .templates()
@@ -114,13 +118,26 @@ public final class Restore {
         return new Command.Together(plan.steps);
     }
 
+    /** A view names its tables, so it comes back only with an index or an alias that has kept its name. */
+    private void offerViews(Plan plan, List<SavedView> saved) {
+        ClusterState withAll = plan.state.withViews(Maps.uniqueIndex(saved, SavedView::name));
+        for (SavedView view :
+                SavedViews.over(withAll, indices.stream().map(IndexInfo::name).toList())) {
+            if (view.innerViews().anyMatch(leftAlone::contains)) {
+                leftAlone.add(view.name());
+            } else if (!view.equals(plan.state.views().get(view.name()))) {
+                plan.offer(view.name(), new Command.ChangeViews(List.of(new ViewChange.Put(view, false))));
+            }
+        }
+    }
+
     /** One that is in use would gain a second index, and so cease to be a table and to take writes. */
     private Map<String, AliasWrites> freeAliases(Manifest manifest, ClusterState state) {
         Map<String, AliasWrites> free = new HashMap<>();
         request.renameAlias()
                 .ifPresent(rename -> manifest.aliases().forEach((old, writes) -> {
                     String alias = rename.apply(old);
-                    if (state.named(alias).isEmpty()) {
+                    if (state.named(alias).isEmpty() && !state.views().containsKey(alias)) {
                         free.put(alias, writes);
                     } else {
                         leftAlone.add(alias);
@@ -173,7 +190,7 @@ public final class Restore {
             LockSupport.parkNanos(LOOK_EVERY.toNanos());
         }
         // It changes nothing, but waits until the others have heard as much.
-        parts.node().snapshots().submit(_ -> new Command.Together(List.of())).join();
+        parts.node().admin().submit(new Command.Together(List.of())).join();
     }
 
     private boolean areOpenIn(ClusterState state) {

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Deferrable;
+import io.cutline.snapshot.archive.Piece;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -24,7 +25,7 @@ final class Streams {
     /** Each holds one piece in memory. One stream to S3 carries some 50 MB a second. */
     static final int AT_ONCE = 4;
 
-    /** So that a node which is always busy still gets done. */
+    /** Before a whole piece, and less before a small one. A node that is always busy must still get done. */
     private static final long MOST_WAY_GIVEN_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final long LOOK_AGAIN_MILLIS = 5;
@@ -48,14 +49,14 @@ final class Streams {
         try {
             aliveNanos = System.nanoTime();
 
-            AtomicLong stepNanos = new AtomicLong(System.nanoTime());
+            AtomicLong dueNanos = new AtomicLong(System.nanoTime() + MOST_WAY_GIVEN_NANOS / 4);
             Pace pace = bytes -> {
                 await(bytesPerSecond, bytes, wanted);
-                stepNanos.set(System.nanoTime());
+                dueNanos.set(System.nanoTime() + MOST_WAY_GIVEN_NANOS * bytes / Piece.BYTES);
                 Deferrable.giveWay(() -> false);
             };
             AtomicReference<T> result = new AtomicReference<>();
-            new Deferrable(cpu, () -> System.nanoTime() - stepNanos.get() > MOST_WAY_GIVEN_NANOS, () -> {
+            new Deferrable(cpu, () -> System.nanoTime() - dueNanos.get() > 0, () -> {
                         try {
                             result.set(copy.apply(pace));
                         } catch (IOException e) {

@@ -111,8 +111,12 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         });
     }
 
+    public CompletableFuture<Void> submit(Command command) {
+        return run(() -> change(command));
+    }
+
     /** Makes a change that is planned on a current state. It completes when no node can go by the state as it was. */
-    public CompletableFuture<Void> submit(Function<ClusterState, Command> planned) {
+    public CompletableFuture<Void> submitPlanned(Function<ClusterState, Command> planned) {
         return run(() ->
                 metadata.spreadToLeased(change(planned.apply(awaitFounders()))).get());
     }

@@ -1,0 +1,114 @@
+#!/usr/bin/env python3
+"""Times whole snapshots and restores beside the benchmark's load, and compares the joins meanwhile with those in between.
+
+The cluster must be running with cutline.snapshot_root, and be loaded by `bench --load-only`. Other options go to `bench`.
+"""
+
+import argparse
+import csv
+import json
+import subprocess
+import tempfile
+import time
+import urllib.request
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, NamedTuple
+
+CUTLINE = Path(__file__).resolve().parent.parent / "bin/cutline"
+SNAPSHOT = "/_snapshot/timing/whole"
+WAIT = "?wait_for_completion=true"
+QUIET_SECONDS = 8
+
+
+class Phase(NamedTuple):
+    kind: str
+    start: float
+    end: float
+    megabytes: float
+
+
+class Cluster:
+    def __init__(self, folder: Path) -> None:
+        self.nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+
+    def send(self, method: str, path: str, body: object = None) -> Any:
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(
+            f"http://{self.nodes[0]['http']}{path}", data, {"Content-Type": "application/json"}, method=method
+        )
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
+            return json.load(answer)
+
+    def one_round(self) -> list[Phase]:
+        """The megabytes are the mean of the nodes'."""
+        times = [time.time()]
+        time.sleep(QUIET_SECONDS)
+        times.append(time.time())
+        self.send("PUT", SNAPSHOT + WAIT, {"incremental": False})
+        times.append(time.time())
+        renaming = {"rename_pattern": "(.+)", "rename_replacement": "restored_$1"}
+        indices = self.send("POST", f"{SNAPSHOT}/_restore{WAIT}", renaming)["snapshot"]["indices"]
+        times.append(time.time())
+        stats = self.send("GET", f"{SNAPSHOT}/_status")["snapshots"][0]["stats"]
+        for index in indices:
+            self.send("DELETE", f"/{index}")
+        self.send("DELETE", SNAPSHOT)
+        times.append(time.time())
+        sent = stats["total"]["size_in_bytes"] / 1e6 / len(self.nodes)
+        sizes = {"quiet": 0, "snapshot": sent, "restore": sent * min(3, len(self.nodes)), "delete": 0}
+        return [Phase(kind, times[i], times[i + 1], size) for i, (kind, size) in enumerate(sizes.items())]
+
+
+def report(phases: list[Phase], samples: Path, origin: float) -> None:
+    with samples.open() as file:
+        joins = [row for row in csv.DictReader(file) if row["kind"] != "bulk"]
+    for kind in dict.fromkeys(phase.kind for phase in phases):
+        own = [phase for phase in phases if phase.kind == kind]
+        during = [
+            row
+            for row in joins
+            if any(phase.start <= origin + float(row["planned_ms"]) / 1000 < phase.end for phase in own)
+        ]
+        took = sorted(float(row["took_ms"]) for row in during) or [float("nan")]
+        seconds = sum(phase.end - phase.start for phase in own)
+        print(
+            f"{kind:8} {len(own)} times, {seconds:5.1f} s, {sum(phase.megabytes for phase in own) / seconds:4.0f} MB/s a node;"
+            f" {len(during):5} joins, {sum(row['ok'] != 'true' for row in during)} failed,"
+            f" p50 {took[len(took) // 2]:.1f} ms, p99 {took[len(took) * 99 // 100]:.1f} ms"
+        )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--repository", type=json.loads, default={"type": "fs", "settings": {"location": "timing"}})
+    parser.add_argument("--warmup", type=int, default=60)
+    parser.add_argument("--duration", type=int, default=90)
+    options, others = parser.parse_known_args()
+    cluster = Cluster(options.folder)
+    cluster.send("PUT", "/_snapshot/timing", options.repository)
+    start = int(time.time()) + 20
+    origin = start + options.warmup
+    with tempfile.TemporaryDirectory() as scratch:
+        samples = Path(scratch, "samples.csv")
+        command = [
+            str(CUTLINE),
+            "bench",
+            f"--cluster={options.folder}",
+            "--skip-load",
+            f"--samples={samples}",
+            f"--json={scratch}/bench.json",
+        ]
+        command += [f"--start-at={datetime.fromtimestamp(start, UTC):%Y-%m-%dT%H:%M:%SZ}"]
+        command += [f"--warmup={options.warmup}", f"--duration={options.duration}", *others]
+        phases: list[Phase] = []
+        with subprocess.Popen(command):
+            time.sleep(origin - time.time())
+            while time.time() < origin + options.duration - QUIET_SECONDS:
+                phases += cluster.one_round()
+        report(phases, samples, origin)
+
+
+if __name__ == "__main__":
+    main()
