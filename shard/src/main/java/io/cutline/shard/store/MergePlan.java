@@ -18,6 +18,10 @@ final class MergePlan {
     private static final int BYTES_PER_ENTRY = 12;
 
     private static final int MIN_SEGMENTS = 4;
+
+    /** Each costs every write a look-up of its id. With this many that is still less than copying each row once more would be. */
+    private static final int SEGMENTS_WHILE_LOADING = 48;
+
     private static final int LEAST_GARBAGE_PERCENT = 20;
     private static final int GARBAGE_PERCENT_SPREAD = 13;
 
@@ -46,6 +50,11 @@ final class MergePlan {
     }
 
     static Optional<Run> choose(List<Size> segments, int garbagePercent) {
+        return choose(segments, garbagePercent, false);
+    }
+
+    /** @param loading whether many more segments will soon follow. They are then awaited, so that most rows are copied only once */
+    static Optional<Run> choose(List<Size> segments, int garbagePercent, boolean loading) {
         for (int from = 0; from < segments.size(); from++) {
             Size oldest = segments.get(from);
             if (oldest.merging()) {
@@ -61,8 +70,11 @@ final class MergePlan {
                 bufferBytes += segments.get(to).bufferBytes();
                 newer += segments.get(to++).needed();
             }
+            boolean canGrow =
+                    (to == segments.size() || segments.get(to).merging()) && to - from < SEGMENTS_WHILE_LOADING;
+            boolean waits = loading && (canGrow || newer < (MIN_SEGMENTS - 1L) * oldest.needed());
             // An entry is copied only when its segment at least doubles, so a logarithmic number of times.
-            if (to - from >= MIN_SEGMENTS && newer >= oldest.needed()) {
+            if (!waits && to - from >= MIN_SEGMENTS && newer >= oldest.needed()) {
                 return Optional.of(new Run(from, to));
             }
             if (100L * (oldest.entries() - oldest.needed()) > (long) garbagePercent * oldest.entries()) {

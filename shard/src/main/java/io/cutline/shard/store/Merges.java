@@ -5,6 +5,7 @@ import io.cutline.shard.part.Conversion;
 import io.cutline.shard.part.NeededEntries;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -41,6 +42,11 @@ final class Merges extends FilterMergePolicy {
     /** A conversion can wait, so it leaves this much of the disk to the logs. */
     private static final long SPARE_DISK_BYTES = 64 << 20;
 
+    /** For so long after a flush of so many rows, a shard is taken to be loading. */
+    private static final Duration LOADING = Duration.ofSeconds(30);
+
+    private static final int ROWS_OF_LOAD = 1 << 14;
+
     /**
      * @param needed the entries to keep
      * @param archiver saves those of the others that pins see
@@ -52,6 +58,8 @@ final class Merges extends FilterMergePolicy {
 
     private final int garbagePercent;
     private final LongSupplier freeDiskBytes;
+    private final LongSupplier nanoTime;
+    private volatile long loadingUntilNanos;
     private final AtomicBoolean converted = new AtomicBoolean();
 
     /** Segments whose conversion did not read back as the original. They stay as they are. */
@@ -60,10 +68,22 @@ final class Merges extends FilterMergePolicy {
     /** Null while none runs. */
     private volatile Converting converting;
 
-    Merges(int shard, LongSupplier freeDiskBytes) {
+    Merges(int shard, LongSupplier freeDiskBytes, LongSupplier nanoTime) {
         super(NoMergePolicy.INSTANCE);
+        this.nanoTime = nanoTime;
+        loadingUntilNanos = nanoTime.getAsLong();
         this.freeDiskBytes = freeDiskBytes;
         garbagePercent = MergePlan.garbagePercent(shard);
+    }
+
+    void noteFlush(int rows) {
+        if (rows >= ROWS_OF_LOAD) {
+            loadingUntilNanos = nanoTime.getAsLong() + LOADING.toNanos();
+        }
+    }
+
+    private boolean isLoading() {
+        return nanoTime.getAsLong() - loadingUntilNanos < 0;
     }
 
     /** Says what the next merge may leave out. Older word is still true, since garbage stays garbage. */
@@ -92,7 +112,7 @@ final class Merges extends FilterMergePolicy {
                             : new MergePlan.Size(entries, kept.needed().cardinality(), kept.bufferBytes(), false));
         }
         MergeSpecification merges = new MergeSpecification();
-        MergePlan.choose(sizes, garbagePercent)
+        MergePlan.choose(sizes, garbagePercent, isLoading())
                 .map(run -> mergeOf(segments.subList(run.from(), run.to()), known))
                 .or(() -> conversionAmong(segments, known))
                 .ifPresent(merges::add);

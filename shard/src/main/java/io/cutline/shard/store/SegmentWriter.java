@@ -66,6 +66,9 @@ final class SegmentWriter implements Closeable {
     private final Archives archives;
     private final IndexWriter writer;
 
+    /** False while the shard opens, which waits for no column. */
+    private volatile boolean serving;
+
     SegmentWriter(ShardFiles files, ShardStore.Settings settings, SharedResources workshop) throws IOException {
         this.files = files;
         this.settings = settings;
@@ -76,7 +79,7 @@ final class SegmentWriter implements Closeable {
         codeTables = workshop.codeTables();
         pace = workshop.pace();
         limits = workshop.limits();
-        merges = new Merges(settings.shard(), files::freeDiskBytes);
+        merges = new Merges(settings.shard(), files::freeDiskBytes, workshop.nanoTime());
         boolean exists = files.holdsShard();
         Map<String, String> data = exists ? files.verifyNewest().getUserData() : Map.of();
         CommitData found = exists ? CommitData.from(data) : CommitData.EMPTY;
@@ -156,6 +159,7 @@ final class SegmentWriter implements Closeable {
         if (segments.isEmpty()) {
             cache.speculate(settings.index(), memtable.mapping(), memtable.bytes());
         }
+        merges.noteFlush(memtable.rows());
         long bytes = memtable.bytesToFlush(limits.bufferBytes(), limits.wordBytes());
         try (Turns.Turn turn = memtable.hasWideDocument() ? flushes.takeAside(bytes) : flushes.take(bytes);
                 Deferrable.Hold _ = Deferrable.hold(turn::isAwaited)) {
@@ -188,6 +192,7 @@ final class SegmentWriter implements Closeable {
         for (LeafReaderContext leaf : reader.leaves()) {
             ready.add(segmentOf(leaf.reader()));
         }
+        serving = true;
         return List.copyOf(ready);
     }
 
@@ -197,7 +202,9 @@ final class SegmentWriter implements Closeable {
             segment = unwarmed(reader);
             segments.put(reader, segment);
             reader.getCoreCacheHelper().addClosedListener(_ -> segments.remove(reader));
-            segment.columns().warm(settings.index());
+            if (serving) {
+                segment.columns().warm(settings.index());
+            }
         }
         return segment;
     }
