@@ -61,20 +61,34 @@ record View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memta
 
     /** The last write to an id, or null if there was none or it is a forgotten delete. */
     Newest newest(String id, Progress now) throws IOException {
-        BytesRef bytes = new BytesRef(id);
+        return switch (lastWriteTo(new BytesRef(id))) {
+            case null -> null;
+            // A lease can keep a deleted row for longer than its tombstone.
+            case Newest.Row row -> row.part().endVersions().isVisible(row.row(), now.maxSeqNo()) ? row : null;
+            case Newest.Tombstone tombstone ->
+                tombstone.deletedAtMillis() > now.expiredThroughMillis() ? tombstone : null;
+        };
+    }
+
+    /** A flush that makes several segments puts its tombstones in the last, so a later row can lie before one. */
+    private Newest lastWriteTo(BytesRef id) throws IOException {
+        Newest last = null;
         for (Part part : parts.reversed()) {
-            switch (part.newest(bytes)) {
-                case null -> {}
-                // A lease can keep a deleted row for longer than its tombstone.
-                case Newest.Row row -> {
-                    return part.endVersions().isVisible(row.row(), now.maxSeqNo()) ? row : null;
-                }
-                case Newest.Tombstone tombstone -> {
-                    return tombstone.deletedAtMillis() > now.expiredThroughMillis() ? tombstone : null;
-                }
+            if (last != null
+                    && part.rows() > 0
+                    && part.seqNo(part.rows() - 1) < last.version().seqNo()) {
+                break;
+            }
+            Newest found = part.newest(id);
+            if (found != null
+                    && (last == null || found.version().seqNo() > last.version().seqNo())) {
+                last = found;
+            }
+            if (found instanceof Newest.Row) {
+                break;
             }
         }
-        return null;
+        return last;
     }
 
     void release() {

@@ -312,4 +312,16 @@ class ShardLifeTest {
             assertThat(shared).containsExactly("_0.cfs");
         }
     }
+
+    @Test
+    void aDocumentThatIsWrittenAgainAfterItsDeletionIsFoundThoughTheFlushMakesSeveralSegments() throws IOException {
+        try (OneShard small =
+                new OneShard(folder.resolve("small"), new Limits(1 << 26, 1 << 26, 10_000, Duration.ofSeconds(60)))) {
+            small.put(0, 1);
+            small.delete(0, 1);
+            small.put(0, 20_000);
+            small.shard.commit();
+            assertThat(small.shard.get("d0")).isInstanceOf(Lookup.Found.class);
+        }
+    }
 }
