@@ -63,7 +63,7 @@ final class LoadOptions {
             paramLabel = "NAME",
             showDefaultValue = Visibility.NEVER,
             description =
-                    "More clients, which run beside the faults: transactions, cursors, versions, schema, tools, lines.")
+                    "More clients, which run beside the faults: transactions, cursors, versions, schema, tools, lines, cuts.")
     List<Extra> extras = new ArrayList<>();
 
     @Option(

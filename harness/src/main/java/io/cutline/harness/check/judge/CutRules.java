@@ -24,15 +24,18 @@ record CutRules(Events events, Ledger ledger, Timelines timelines, Findings find
     private static final long MAX_STALENESS_MILLIS = 30_000;
 
     void judge() {
-        List<Position> cuts = Stream.concat(
+        List<Position> cuts = Stream.of(
                         events.all(Event.Read.class).map(Event.Read::cut),
+                        events.all(Event.NamedRead.class).map(Event.NamedRead::cut),
                         events.all(Event.JoinCut.class).map(Event.JoinCut::cut))
+                .flatMap(some -> some)
                 .distinct()
                 .toList();
         cuts.forEach(cut -> findings.check(Promise.NEVER_TORN, "different cuts", tear(cut)));
         nesting(cuts);
         exactness();
         connections();
+        namedCuts();
         waitsFor();
         events.all(Event.Read.class).forEach(this::freshness);
         events.all(Event.Uncovered.class).forEach(this::coverage);
@@ -77,6 +80,29 @@ record CutRules(Events events, Ledger ledger, Timelines timelines, Findings find
                                 right.size(),
                                 someOnlyIn(right, got),
                                 someOnlyIn(got, right)));
+    }
+
+    private void namedCuts() {
+        events.all(Event.NamedRead.class)
+                .collect(Collectors.groupingBy(Event.NamedRead::name))
+                .forEach((name, reads) -> {
+                    Event.NamedRead first = reads.getFirst();
+                    findings.check(
+                            Promise.NAMED_CUTS,
+                            "cuts",
+                            timelines
+                                    .missing(first.cut(), Moment.ACKNOWLEDGED, first.askedFor())
+                                    .map(write -> name + " lacks " + Timelines.describe(write)));
+                    Set<Version> right = ledger.at(first.cut());
+                    reads.forEach(read -> findings.check(
+                            Promise.NAMED_CUTS,
+                            "answers",
+                            read.cut().equals(first.cut())
+                                    && read.rows().size() == right.size()
+                                    && Set.copyOf(read.rows()).equals(right),
+                            () -> "%s has other numbers or rows than at first (%s)"
+                                    .formatted(name, events.describe(read.span()))));
+                });
     }
 
     private static List<Version> someOnlyIn(Set<Version> these, Set<Version> others) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 record FailureRules(Events events, Findings findings) {
     void judge() {
         events.all(Event.Read.class).forEach(read -> query(read.span(), Optional.empty()));
+        events.all(Event.NamedRead.class).forEach(read -> query(read.span(), Optional.empty()));
         events.all(Event.FailedRead.class)
                 .forEach(read -> query(read.span(), Optional.of(read.mode() + " probe: " + read.error())));
         events.all(Event.Join.class).forEach(join -> query(join.span(), join.error()));

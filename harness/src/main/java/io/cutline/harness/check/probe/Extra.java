@@ -13,5 +13,7 @@ public enum Extra {
     /** Load, import, COPY, backup and restore run over and over. */
     TOOLS,
     /** Orders with nested lines and exact totals are rewritten, and joined to their lines. */
-    LINES
+    LINES,
+    /** Cuts are named, read and deleted, and some are kept through every fault. */
+    CUTS
 }

@@ -97,6 +97,7 @@ public final class Probes {
                     case CURSORS -> clients.add(new SlowCursors(reads, node, nodes.get(node), notebook, random));
                     case VERSIONS -> clients.add(new ExternalVersions(this, nodes, notebook, random));
                     case LINES -> clients.add(new LineItems(this, nodes, notebook, random));
+                    case CUTS -> clients.add(new NamedCuts(this, nodes, reads, notebook, random));
                     case SCHEMA -> clients.add(() -> keepMakingIndices(reads, random));
                     case TOOLS -> {} // These are clients for the whole cluster, and no probes.
                 }

@@ -129,10 +129,9 @@ final class Reads {
         notebook.add(new Event.FailedRead(span, mode, error.getSQLState() + " " + error.getMessage()));
     }
 
-    void answered(Request request, long connection, Reply reply) {
-        Cut cut = reply.cut();
+    List<Version> versionsIn(Reply reply, Selection selection) {
         List<Version> versions = new ArrayList<>();
-        List<String> indices = request.selection().indices();
+        List<String> indices = selection.indices();
         for (List<String> row : reply.cells()) {
             for (int i = 0; i < indices.size(); i++) {
                 List<String> side = row.subList(i * COLUMNS, (i + 1) * COLUMNS);
@@ -141,6 +140,11 @@ final class Reads {
                 }
             }
         }
+        return List.copyOf(versions);
+    }
+
+    void answered(Request request, long connection, Reply reply) {
+        Cut cut = reply.cut();
         Optional<Position> reference = request.reference().map(Cut::seqNos).map(Position::parse);
         notebook.add(new Event.Read(
                 reply.span(),
@@ -149,7 +153,7 @@ final class Reads {
                 Position.parse(cut.seqNos()),
                 cut.ageMillis(),
                 reference,
-                List.copyOf(versions)));
+                versionsIn(reply, request.selection())));
         lastCut.set(cut);
         if (request.mode() != Event.Mode.REPEAT && cut.ageMillis() < RECENT.toMillis()) {
             recent.set(new Recent(

@@ -71,6 +71,13 @@ public sealed interface Event {
         REPEAT
     }
 
+    /**
+     * An answered query for all the documents at a named cut.
+     *
+     * @param askedFor when the request to make it was sent
+     */
+    record NamedRead(Span span, String name, long askedFor, Position cut, List<Version> rows) implements Event {}
+
     record FailedRead(Span span, Mode mode, String error) implements Event {}
 
     /**

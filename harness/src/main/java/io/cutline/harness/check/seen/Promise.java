@@ -22,6 +22,7 @@ public enum Promise {
     MIN_CUT("min_cut"),
     WAIT_FOR("refresh=wait_for"),
     REPEATABLE_READ("REPEATABLE READ"),
+    NAMED_CUTS("Named cuts"),
     LOST_SHARD_IS_NAMED("A lost shard is named"),
     SCHEMA("Indices and mappings"),
     TOOLS("Tools move data whole"),

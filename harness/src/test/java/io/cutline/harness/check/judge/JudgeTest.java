@@ -81,6 +81,7 @@ class JudgeTest {
             join(71_000, 3_000, 100),
             join(73_000, 100, 100),
             new Event.Bulk(span(73_000), 100, true),
+            named(450, cut(1, 0), A2, B1),
             new Event.Trial(Promise.SCHEMA, "new indices", 1, List.of()),
             new Event.Trial(Promise.TOOLS, "loads", 1, List.of()),
             new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
@@ -94,6 +95,9 @@ class JudgeTest {
 
     static Stream<Arguments> lies() {
         return Stream.of(
+                lie(Promise.NAMED_CUTS, "a merge has dropped a row", named(450, cut(1, 0), A2)),
+                lie(Promise.NAMED_CUTS, "a name has moved", named(450, cut(0, 0), A1, B1)),
+                lie(Promise.NAMED_CUTS, "it lacks an earlier write", named(460, cut(0, 0), A1, B1)),
                 lie(Promise.EXACT, "a row is missing", read(450, Mode.REFRESH, cut(1, 0), 100, A2)),
                 lie(Promise.EXACT, "a row comes twice", read(450, Mode.REFRESH, cut(1, 0), 100, A2, B1, B1)),
                 lie(Promise.EXACT, "a row is from past the cut", read(305, Mode.REFRESH, cut(0, 0), 100, A2, B1)),
@@ -305,5 +309,9 @@ class JudgeTest {
 
     private static long nanos(long millis) {
         return TimeUnit.MILLISECONDS.toNanos(millis);
+    }
+
+    private static Event named(long askedFor, Position cut, Version... rows) {
+        return new Event.NamedRead(span(9_000), "at " + askedFor, nanos(askedFor), cut, List.of(rows));
     }
 }
