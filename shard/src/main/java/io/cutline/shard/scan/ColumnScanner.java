@@ -40,6 +40,28 @@ public final class ColumnScanner implements Scanner {
 
     @Override
     public long scan(ShardReader reader, long afterSeqNo, Pages sink) {
+        return KeyedScan.onlyKeyOf(filter, projections)
+                .filter(_ -> canProject(spec))
+                .flatMap(key -> scanKey(key, List.of(reader), afterSeqNo, sink))
+                .orElseGet(() -> scanParts(reader, afterSeqNo, sink));
+    }
+
+    /** Empty unless a projection can. */
+    private Optional<Long> scanKey(InList key, List<ShardReader> reader, long afterSeqNo, Pages sink) {
+        KeyedScan keyed = new KeyedScan(filter, key, fields, output);
+        return projections
+                .read(reader, keyed.need(Optional.empty(), reader, projections), keyed::seek)
+                .flatMap(projected -> {
+                    try (projected) {
+                        return keyed.open(projected, sink).map(scan -> {
+                            SlabScan.Work.of(projected).forEach(work -> scan.inOrder(work, afterSeqNo, sink));
+                            return scan.visited();
+                        });
+                    }
+                });
+    }
+
+    private long scanParts(ShardReader reader, long afterSeqNo, Pages sink) {
         List<Slice> slices = new ArrayList<>();
         Slice.addAll(reader, afterSeqNo, slices);
         return inOrder(slices, sink);

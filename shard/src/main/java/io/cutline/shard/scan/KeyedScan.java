@@ -58,14 +58,11 @@ final class KeyedScan {
      * @param anyList whether one that names most of its column's values will do
      */
     static Optional<CodeCondition> keysOf(Filter filter, ShardReader sample, Projections projections, boolean anyList) {
-        boolean givesPlaces = filter.conditions().stream()
-                .anyMatch(condition ->
-                        condition instanceof InList list && list.values().keepsPlaces());
+        boolean givesPlaces = givesPlaces(filter);
         CodeCondition best = null;
         double least = anyList ? Double.POSITIVE_INFINITY : 1.0 / VALUES_PER_KEY;
         for (Condition condition : filter.conditions()) {
-            if (!(condition instanceof CodeCondition coded)
-                    || coded.field().column().isId()) {
+            if (!(condition instanceof CodeCondition coded && isByCodes(coded))) {
                 return Optional.empty();
             }
             boolean names = switch (coded) {
@@ -83,6 +80,34 @@ final class KeyedScan {
             }
         }
         return Optional.ofNullable(best);
+    }
+
+    /** A list of one key, whose rows a join index has in the order of their sequence numbers. */
+    static Optional<InList> onlyKeyOf(Filter filter, Projections projections) {
+        for (Condition condition : filter.conditions()) {
+            if (condition instanceof InList list
+                    && list.values().size() == 1
+                    && !list.negated()
+                    && !list.values().needsOneRowEach()
+                    && (projections.mode().isForced()
+                            || projections.knownKeys(list.field()).isPresent())
+                    && (list.values().keepsPlaces() || !givesPlaces(filter))
+                    && filter.conditions().stream().allMatch(KeyedScan::isByCodes)) {
+                return Optional.of(list);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean givesPlaces(Filter filter) {
+        return filter.conditions().stream()
+                .anyMatch(condition ->
+                        condition instanceof InList list && list.values().keepsPlaces());
+    }
+
+    private static boolean isByCodes(Condition condition) {
+        return condition instanceof CodeCondition coded
+                && !coded.field().column().isId();
     }
 
     /** About how many keys it names. */
@@ -124,7 +149,7 @@ final class KeyedScan {
     }
 
     /** Empty if the projection cannot test some condition. */
-    Optional<SlabScan> open(ProjectedRows projected, Scanner.Rows sink) {
+    Optional<SlabScan> open(ProjectedRows projected, Scanner.Payer sink) {
         return query.untestable(projected).isEmpty()
                 ? Optional.of(new SlabScan(query, projected, null, List.of(), sink.memory()))
                 : Optional.empty();

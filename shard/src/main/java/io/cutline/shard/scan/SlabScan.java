@@ -102,6 +102,18 @@ final class SlabScan {
         return best.send();
     }
 
+    /** As {@link Scanner#scan}, for all the rows of one key in one shard. */
+    void inOrder(Work work, long afterSeqNo, Scanner.Pages sink) {
+        var ordered = new KeyInOrder(afterSeqNo, sink, rows -> new SlabOutput(query, projected.ids(), further, rows));
+        tail(work.slab, work.wanted, ordered::addOfTail);
+        SlabRows run = runOf(work.slab, work.wanted);
+        boolean mayPass = bind(run, true);
+        maskTests.addFirst(ordered.notYetGiven(run));
+        if (!mayPass || findInRun(run, detail(), ordered::addOfRun)) {
+            ordered.finish();
+        }
+    }
+
     private SlabRows runOf(SlabView slab, Wanted wanted) {
         return new SlabRows(slab, slab.runRows(), wanted, projected.columns());
     }

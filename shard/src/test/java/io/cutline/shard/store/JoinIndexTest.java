@@ -208,6 +208,33 @@ class JoinIndexTest {
         }
     }
 
+    /** The key's rows lie in the run and in the tail, and some of both have ended. */
+    @Test
+    void oneKeyIsReadInOrderAPageAtATime() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 1 << 26)) {
+            node.put(0, 20_000, n -> "k" + (n % 5 == 0 ? n % 7 : 5));
+            node.awaitAnswer(node.everything());
+            node.put(100, 1500, n -> "k" + (5 + n % 2));
+            Expr some = Exprs.compare(Op.GE, OneShard.N, new Expr.Literal(Type.BIGINT, 300L));
+            ScanSpec ofKey =
+                    OneShard.spec(some).withTerms(List.of(new ScanSpec.Terms(1, Vector.of(Type.TEXT, List.of("k5")))));
+            for (Shard shard : node.shards) {
+                try (ShardReader reader = Scans.open(shard, shard.maxSeqNo() - 200)) {
+                    long before = node.store.projectedScans();
+                    assertThat(Scans.pageByPage(node.store.scanner(OneShard.INDEX, ofKey), reader))
+                            .isEqualTo(
+                                    Scans.rows(node.store.scanner(OneShard.INDEX, OneShard.spec(some)), reader, -1)
+                                            .stream()
+                                            .filter(row -> row.get(1).equals("k5"))
+                                            .toList());
+                    assertThat(node.store.projectedScans() - before)
+                            .as("pages from the slab")
+                            .isGreaterThan(2);
+                }
+            }
+        }
+    }
+
     @Test
     void aColumnThatThereIsNoRoomForLeavesTheOtherJoinsAnswered() throws IOException {
         try (JoinedShards node = new JoinedShards(root, 300_000)) {
