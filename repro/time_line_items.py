@@ -28,6 +28,7 @@ MAPPINGS: dict[str, Any] = {
     "orders": {
         "domain": KEYWORD,
         "buyer": KEYWORD,
+        "at": {"type": "date"},
         "total": MONEY,
         "cents": LONG,
         "lines": {"type": "nested", "properties": LINE},
@@ -53,6 +54,11 @@ QUERIES = {
     "sum of qty * money": f"SELECT sum(qty * price) * 100 FROM {LINES}",
     "price variance": f"SELECT sum(d) * 100 FROM (SELECT max(price) - min(price) d FROM {LINES} GROUP BY sku) g",
 }
+
+
+def time_of(order: int) -> int:
+    """In milliseconds, within two years. No two are equal, and they come in no order."""
+    return 1_704_067_200_000 + order * 38_980_645_001 % 63_072_000_000
 
 
 def documents(orders: int, answers: Counter[str]) -> Iterator[tuple[str, int, Any]]:
@@ -81,7 +87,7 @@ def documents(orders: int, answers: Counter[str]) -> Iterator[tuple[str, int, An
             prices[sku] = (min(low, cents), max(high, cents))
         items = [{"sku": f"SKU-{sku}", "qty": qty, "price": cents / 100, "cents": cents} for sku, qty, cents in lines]
         order = {"domain": f"s{supplier}.example", "buyer": f"B{buyer}", "total": total / 100, "cents": total}
-        yield "orders", n, {**order, "lines": items}
+        yield "orders", n, {**order, "at": time_of(n), "lines": items}
     answers["price variance"] = sum(high - low for low, high in prices.values())
     for name in [name for name in QUERIES if name.endswith("long")]:
         answers[re.sub("(a )?long", "money", name)] = answers[name]
@@ -98,8 +104,8 @@ def send(node: http.client.HTTPConnection, method: str, path: str, body: str) ->
     return json.loads(text, parse_float=Decimal)
 
 
-def load(node: http.client.HTTPConnection, rows: Iterator[tuple[str, int, Any]]) -> None:
-    settings = {"number_of_shards": 4, "number_of_replicas": 0}
+def load(node: http.client.HTTPConnection, rows: Iterator[tuple[str, int, Any]], shards: int) -> None:
+    settings = {"number_of_shards": shards, "number_of_replicas": 0}
     for index, fields in MAPPINGS.items():
         send(node, "PUT", f"/{index}", json.dumps({"settings": settings, "mappings": {"properties": fields}}))
     while some := list(islice(rows, 5000)):
@@ -129,6 +135,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster", type=Path, help="the folder of a running cluster")
     parser.add_argument("--orders", type=int, default=1_000_000)
+    parser.add_argument("--shards", type=int, default=4)
     parser.add_argument("--repeats", type=int, default=40)
     parser.add_argument("--loaded", action="store_true", help="an earlier run has loaded so many orders")
     options = parser.parse_args()
@@ -139,7 +146,7 @@ def main() -> None:
     if options.loaded:
         sum(1 for _ in rows)
     else:
-        load(node, rows)
+        load(node, rows, options.shards)
     first = {name: over_http(node, query, answers[name]) for name, query in QUERIES.items()}
     for _ in range(options.repeats):
         for name, query in QUERIES.items():
