@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.BytesRefIterator;
@@ -238,11 +239,22 @@ public final class Dictionary implements TextDictionary {
     private static int hashOf(BytesRef utf8) {
         int hash = 0;
         int highBits = 0;
-        for (int i = utf8.offset; i < utf8.offset + utf8.length; i++) {
-            hash = 31 * hash + utf8.bytes[i];
-            highBits |= utf8.bytes[i];
+        int end = utf8.offset + utf8.length;
+        int at = utf8.offset;
+        for (; at + Integer.BYTES <= end; at += Integer.BYTES) {
+            int four = (int) BitUtil.VH_BE_INT.get(utf8.bytes, at);
+            hash = 31 * 31 * 31 * 31 * hash
+                    + (31 * 31 * 31 * (four >>> 24)
+                            + 31 * 31 * (four >>> 16 & 0xFF)
+                            + 31 * (four >>> 8 & 0xFF)
+                            + (four & 0xFF));
+            highBits |= four;
         }
-        return highBits >= 0 ? hash : utf8.utf8ToString().hashCode();
+        for (; at < end; at++) {
+            hash = 31 * hash + utf8.bytes[at];
+            highBits |= utf8.bytes[at];
+        }
+        return (highBits & 0x80808080) == 0 ? hash : utf8.utf8ToString().hashCode();
     }
 
     /** It fills the bits of a slot that no code needs, so that passing over the wrong value seldom fetches it from memory. */

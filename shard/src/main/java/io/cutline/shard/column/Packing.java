@@ -70,6 +70,7 @@ public record Packing(long base, long step, long highest, long[] table) {
     /** Is shown some codes, and finds their shortest packing. */
     public static final class Builder {
         private static final int MOST_IN_TABLE = 256;
+        private static final long SCATTER = 0x9E3779B97F4A7C15L;
         /** The distance between two codes within this of 0 cannot overflow. */
         private static final long MODERATE = Long.MAX_VALUE / 2;
 
@@ -80,9 +81,16 @@ public record Packing(long base, long step, long highest, long[] table) {
         /** The distinct codes, in order. Null once they are too many. */
         private long[] few = new long[MOST_IN_TABLE];
 
+        /** By a hash of a code, where it last was among those. */
+        private final byte[] guesses = new byte[1 << Byte.SIZE];
+
         private int count;
 
         public void add(long code) {
+            int place = (int) (code * SCATTER >>> (Long.SIZE - Byte.SIZE));
+            if (few != null && count > 0 && few[Byte.toUnsignedInt(guesses[place])] == code) {
+                return;
+            }
             if (code < -MODERATE || code > MODERATE) {
                 step = 1;
             } else if (step != 1 && min <= max && (step == 0 || (code - min) % step != 0)) {
@@ -91,7 +99,7 @@ public record Packing(long base, long step, long highest, long[] table) {
             min = Math.min(min, code);
             max = Math.max(max, code);
             if (few != null) {
-                list(code);
+                guesses[place] = (byte) list(code);
             }
         }
 
@@ -111,7 +119,8 @@ public record Packing(long base, long step, long highest, long[] table) {
             }
         }
 
-        private void list(long code) {
+        /** Gives its place. */
+        private int list(long code) {
             int at = ~Arrays.binarySearch(few, 0, count, code);
             if (at >= 0 && count == MOST_IN_TABLE) {
                 few = null;
@@ -119,6 +128,7 @@ public record Packing(long base, long step, long highest, long[] table) {
                 System.arraycopy(few, at, few, at + 1, count++ - at);
                 few[at] = code;
             }
+            return at >= 0 ? at : ~at;
         }
 
         public Packing build() {

@@ -12,7 +12,7 @@ public final class PartColumns {
     /** A segment with so many rows builds ahead of need only the columns that were in use for such rows, and not all that scans ask for. */
     private static final int LARGE_ROWS = 1 << 18;
 
-    private static final int TICKS_IN_USE = 600;
+    static final int TICKS_IN_USE = 600;
 
     private final ColumnCache cache;
     private final ColumnSource source;

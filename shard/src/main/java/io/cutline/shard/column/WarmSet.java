@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The columns that scans ask of an index, as text that a commit can carry, so that a replica that opens need not wait to be asked. */
@@ -30,13 +31,17 @@ public final class WarmSet {
 
     /** Of the columns of one shard's segments that were scanned at or after a tick. */
     public static List<Depth> depthsOf(List<PartColumns> segments, long sinceTick) {
+        return depthsOf(segments, column -> column.scannedAtTick() >= sinceTick);
+    }
+
+    private static List<Depth> depthsOf(List<PartColumns> segments, Predicate<CachedColumn> counts) {
         Map<Column, Depth> depths = new LinkedHashMap<>();
         for (PartColumns segment : segments) {
             int rows = segment.largeRows();
             segment.cached()
                     // Joins read the text of their key in every segment only while they wait for their index.
                     .filter(column -> rows > 0
-                            && column.scannedAtTick() >= sinceTick
+                            && counts.test(column)
                             && !(column.field().isJoined() && column.field().dictionary() != null))
                     .map(column -> new Depth(column.field().column(), rows, column.hasPostings() ? rows : 0))
                     .forEach(more -> depths.merge(
@@ -62,9 +67,10 @@ public final class WarmSet {
         }
     }
 
-    /** With the depths of all that some segments have cached. */
+    /** With the depths of what is in use of some segments. */
     public static String of(ColumnCache cache, UUID index, List<PartColumns> segments) {
-        var depths = new Depths(depthsOf(segments, Long.MIN_VALUE));
+        var depths =
+                new Depths(depthsOf(segments, column -> column.usedAtTick() > cache.tick() - PartColumns.TICKS_IN_USE));
         return (depths.all.isEmpty()
                         ? ""
                         : DEPTHS

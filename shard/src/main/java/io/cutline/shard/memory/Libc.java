@@ -19,9 +19,12 @@ final class Libc {
 
     static final MethodHandle MUNMAP = link("munmap", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG));
 
+    static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
+
     private Libc() {}
 
-    private static MethodHandle link(String name, FunctionDescriptor signature) {
+    static MethodHandle link(String name, FunctionDescriptor signature) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
     }

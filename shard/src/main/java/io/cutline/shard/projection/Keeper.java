@@ -255,6 +255,7 @@ final class Keeper {
         KeyIds ids = learner == null ? new KeyIds(key, workshop.cache()) : learner.ids();
         int originShards = learner == null ? 0 : learner.origin().shards();
         Homes homes = new Homes(originShards, Projection.unnumberedSlabs(rows, originShards));
+        homes.expect(learner == null ? 0 : ids.size());
         epochs().forEach(homes::place);
         return new Projection(key, ids, new Slabs(homes, workshop.pool(), workshop.cache()), workshop.cache());
     }

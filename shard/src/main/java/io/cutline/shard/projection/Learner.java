@@ -396,6 +396,7 @@ public final class Learner {
     void renewLink() {
         if (isLinkDue()) {
             Homes homes = new Homes(origin.shards(), 1);
+            homes.expect(ids.size());
             for (LearntNumbers numbers : current()) {
                 CpuScheduler.checkpoint();
                 homes.place(numbers);

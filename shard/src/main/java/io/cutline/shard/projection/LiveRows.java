@@ -2,6 +2,7 @@ package io.cutline.shard.projection;
 
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.slab.RowName;
 import java.util.Arrays;
 
 /** The sequence numbers of the rows that a reader sees, as bits, in pages that are left out where they would be empty. Immutable. */
@@ -28,8 +29,21 @@ final class LiveRows {
         }
     }
 
-    /** The number is not above the reader's. */
-    boolean has(long seqNo) {
-        return (pages[(int) (seqNo >>> PAGE_BITS)][(int) (seqNo >>> 6) & (PAGE_WORDS - 1)] >>> seqNo & 1) != 0;
+    /**
+     * As {@link io.cutline.shard.slab.Slabs.Ended}. No branch depends on a bit, so the cache misses overlap.
+     *
+     * @param byMember the rows of any other member are not ended. No row is later than its member's reader
+     */
+    static long endedAmong(LiveRows[] byMember, long[] names, int count) {
+        long ended = 0;
+        for (int i = 0; i < count; i++) {
+            int member = RowName.member(names[i]);
+            if (member < byMember.length && byMember[member] != null) {
+                long seqNo = RowName.seqNo(names[i]);
+                long word = byMember[member].pages[(int) (seqNo >>> PAGE_BITS)][(int) (seqNo >>> 6) & (PAGE_WORDS - 1)];
+                ended |= (~word >>> seqNo & 1) << i;
+            }
+        }
+        return ended;
     }
 }

@@ -401,10 +401,10 @@ final class Projection implements AutoCloseable {
             live[member.number] = member.resume(saved.get(member.shard).seqNo(), source, slabs, this::requireRoom);
             return member;
         });
-        Sight now = sightOf(members(), Member::followed, 0);
+        Sight now = sightOf(returning, Member::followed, 0);
         crew.forEach(
                 slabs.count(),
-                slab -> slabs.endAllBut(slab, name -> live[RowName.member(name)].has(RowName.seqNo(name)), now));
+                slab -> slabs.endAllBut(slab, (names, count) -> LiveRows.endedAmong(live, names, count), now));
         follow();
     }
 

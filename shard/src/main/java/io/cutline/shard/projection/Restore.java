@@ -167,7 +167,8 @@ final class Restore implements AutoCloseable {
                                 ? null
                                 : numberings.get(join.driving()).get(followed))
                         .toList();
-                slabs.put(position, Slabs.of(images, layout, workshop.pool(), workshop.cache()));
+                slabs.put(
+                        position, Slabs.of(images, layout, ids.get(join.driving()), workshop.pool(), workshop.cache()));
             });
         } catch (RuntimeException e) {
             whole = false;

@@ -1,5 +1,6 @@
 package io.cutline.shard.slab;
 
+import io.cutline.shard.memory.PageCache;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
@@ -32,10 +32,10 @@ public final class Blobs implements AutoCloseable {
 
     private static final int BYTES_AT_ONCE = 64 << 10;
 
-    /** A larger file is synced at once, so that unwritten pages do not pile up ahead of the logs' own. */
+    /** A larger file is synced at once, so that unwritten pages do not pile up ahead of the logs' own. Nor does it stay in the page cache. */
     private static final int FEW_BYTES = 2 << 20;
 
-    private final Directory directory;
+    private final MMapDirectory directory;
     private final Runnable checkpoint;
     private final Set<String> written = ConcurrentHashMap.newKeySet();
 
@@ -58,6 +58,7 @@ public final class Blobs implements AutoCloseable {
         }
         if (bytesOf(name) > FEW_BYTES) {
             directory.sync(List.of(name));
+            PageCache.evict(directory.getDirectory().resolve(name));
         }
         return name;
     }
@@ -90,6 +91,8 @@ public final class Blobs implements AutoCloseable {
                 throw new CorruptIndexException("it is a copy of another file", in);
             }
             return content.apply(in);
+        } finally {
+            PageCache.evict(directory.getDirectory().resolve(name));
         }
     }
 

@@ -110,6 +110,11 @@ public final class Homes {
         return id >= 0 && id < known.length ? known[id] - 1 : NONE;
     }
 
+    /** Makes room for so many ids at once. */
+    public synchronized void expect(int ids) {
+        homes = ArrayUtil.grow(homes, ids);
+    }
+
     private void set(int id, int home) {
         int[] known = homes;
         if (id >= known.length) {

@@ -15,7 +15,6 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.ArrayUtil;
@@ -70,8 +69,10 @@ public final class Slabs implements AutoCloseable {
      *
      * @param layout as {@link Homes#layout} gave it
      */
-    public static Slabs of(List<SlabImage> images, List<LearntNumbers> layout, ChildPool pool, ColumnCache cache) {
+    public static Slabs of(
+            List<SlabImage> images, List<LearntNumbers> layout, KeyIds ids, ChildPool pool, ColumnCache cache) {
         Slabs all = new Slabs(new Homes(layout.size(), images.size() - layout.size()), pool, cache);
+        all.homes.expect(ids.size());
         for (int slab = 0; slab < images.size(); slab++) {
             Slots slots = new Slots(slab < layout.size() ? layout.get(slab) : null, images.get(slab).unnumbered);
             all.homes.restore(slab, slots, images.get(slab).slab.slotsWithRows());
@@ -92,18 +93,28 @@ public final class Slabs implements AutoCloseable {
                 .toList();
     }
 
-    /** Ends the rows of a slab that are not live, at their members' numbers. Only before anything else reads or changes that slab. */
-    public void endAllBut(int slab, LongPredicate isLive, Sight at) {
-        SlabView view = slabs.get(slab).view();
-        endAllBut(view.run.table(), view.run.slots(), view.runEnds, isLive, at);
-        endAllBut(view.tail, view.tail.keys(), view.tailEnds, isLive, at);
+    public interface Ended {
+        /** A bit for each of the first names whose row is not live. */
+        long of(long[] names, int count);
     }
 
-    private static void endAllBut(Rows rows, int[] slots, Ends ends, LongPredicate isLive, Sight at) {
-        for (int row = 0; row < rows.size(); row++) {
-            long name = rows.name(row);
-            if (at.has(RowName.member(name)) && !isLive.test(name)) {
-                ends.mark(row, slots[row], name, at.of(RowName.member(name)), 1);
+    /** Ends the rows of a slab that are not live, at their members' numbers. Only before anything else reads or changes that slab. */
+    public void endAllBut(int slab, Ended endedAmong, Sight at) {
+        SlabView view = slabs.get(slab).view();
+        endAllBut(view.run.table(), view.run.slots(), view.runEnds, endedAmong, at);
+        endAllBut(view.tail, view.tail.keys(), view.tailEnds, endedAmong, at);
+    }
+
+    private static void endAllBut(Rows rows, int[] slots, Ends ends, Ended endedAmong, Sight at) {
+        long[] names = new long[Long.SIZE];
+        for (int first = 0; first < rows.size(); first += Long.SIZE) {
+            int count = Math.min(Long.SIZE, rows.size() - first);
+            for (int i = 0; i < count; i++) {
+                names[i] = rows.name(first + i);
+            }
+            for (long ended = endedAmong.of(names, count); ended != 0; ended &= ended - 1) {
+                int i = Long.numberOfTrailingZeros(ended);
+                ends.mark(first + i, slots[first + i], names[i], at.of(RowName.member(names[i])), 1);
             }
         }
     }
