@@ -21,7 +21,6 @@
     <module>snapshot</module>
     <module>plan</module>
     <module>exec</module>
-    <module>view</module>
     <module>sql</module>
     <module>server</module>
     <module>planted</module>
@@ -110,11 +109,6 @@
       <dependency>
         <groupId>io.cutline</groupId>
         <artifactId>cutline-exec</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.cutline</groupId>
-        <artifactId>cutline-view</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -87,6 +87,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Workloads written without reading the engine](dashboard-workloads.md)
 - [Reuse across cuts](reuse-across-cuts.md). *Partly reversed: askers stopped waiting for builds in [views-in-the-background](views-in-the-background.md).*
 - [Views in the background](views-in-the-background.md)
+- [Deleting the views](deleting-views.md). *Reverses the two above.*
 
 ## Running queries
 

@@ -21,10 +21,6 @@
       <artifactId>cutline-sql</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.cutline</groupId>
-      <artifactId>cutline-view</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>

@@ -34,8 +34,7 @@ async function run(explain) {
   history.add(text);
   const started = performance.now();
   try {
-    // An answer that was reused ran no plan, and so would have no figures to show.
-    answer = await query({ query: prefix + text, cache: !showsPlan, cut: pin.id, explain_cut: true }, signal);
+    answer = await query({ query: prefix + text, cut: pin.id, explain_cut: true }, signal);
     pin.offer(answer.cut);
     byId('summary').textContent = summary(performance.now() - started, showsPlan);
     if (showsPlan) byId('result').replaceChildren(plan(answer.rows.flat()));

@@ -47,7 +47,6 @@ class CatchingPlantedBugsTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "reuse-unpatched        | 1 Exact              | --no-timing --faults pause --cache on",
                 "shared-key-counts-once | 1 Exact              | --no-timing --faults kill --rounds 3 --cache off -Dcutline.key_numbers=on",
                 "share-held-cut         | 3 Never backwards    | --no-timing --faults pause --beside transactions",
                 "no-failover            | 6 Available          | --faults kill --nodes 5",

@@ -90,7 +90,7 @@ final class CutRetention {
                 .filter(dated -> isOlder(dated, isSparing() ? LEASE_SPARINGLY_FROM_AGE : LEASE_FROM_AGE))
                 .sorted(Comparator.comparingLong(dated -> dated.cut().id()))
                 .toList();
-        hold("queries", oldestNumbers(held.stream()), idsOf(held));
+        hold(oldestNumbers(held.stream()), idsOf(held));
         history.step(outOfTouch(onOffer));
         long passOnNanos = PASS_ON_FOR_NANOS + (isSparing() ? REPEAT_AFTER_NANOS : 0);
         heard.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() > passOnNanos);
@@ -116,13 +116,13 @@ final class CutRetention {
     }
 
     /** Leases these numbers on every replica, for some seconds. */
-    void hold(String purpose, Map<UUID, Cut.Numbers> indices, List<Long> cutIds) {
+    private void hold(Map<UUID, Cut.Numbers> indices, List<Long> cutIds) {
         if (!indices.isEmpty()) {
             recent.need(cutIds);
             history.need(indices);
             Grid grid = grid();
             // One hop more than the shortest path needs, since that may be the only one and be broken.
-            tell(grid, new CutCalls.Retain(purpose, indices, grid.diameter() == 1 ? 0 : grid.diameter(), cutIds));
+            tell(grid, new CutCalls.Retain("queries", indices, grid.diameter() == 1 ? 0 : grid.diameter(), cutIds));
         }
     }
 

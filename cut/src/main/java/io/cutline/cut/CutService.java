@@ -125,11 +125,6 @@ public final class CutService implements Cuts {
         return checkedShards;
     }
 
-    /** Keeps these numbers readable on every replica for some seconds. */
-    public void keep(Map<UUID, Cut.Numbers> numbers) {
-        scheduler.execute(() -> retention.hold("caches", numbers, List.of()));
-    }
-
     private void tick() {
         board.review();
         OptionalLong leading = metadataBlob.leadingTerm();

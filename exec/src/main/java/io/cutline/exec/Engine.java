@@ -21,7 +21,6 @@ public interface Engine {
      *
      * @param params values for the plan's {@code Expr.Param}s
      * @param indices those that the plan scans, by name. The caller holds a lease on the cut, which covers them
-     * @param cache whether work of earlier queries may be reused
      * @param memoryLimit what the caller's role lets it hold on each node
      * @param holdsBack whether it gives no row until it has ended, or has many, because it is run again if it fails
      */
@@ -30,7 +29,7 @@ public interface Engine {
             List<Expr.Literal> params,
             Map<String, IndexInfo> indices,
             Cut cut,
-            boolean cache,
+
             DynamicFilterMode dynamicFilterMode,
             @Added(tag = 0, skippable = true) Optional<Limit> memoryLimit,
             @Added(tag = 1, skippable = true) boolean holdsBack) {
@@ -39,14 +38,13 @@ public interface Engine {
                 List<Expr.Literal> params,
                 Map<String, IndexInfo> indices,
                 Cut cut,
-                boolean cache,
                 DynamicFilterMode dynamicFilterMode) {
-            this(plan, params, indices, cut, cache, dynamicFilterMode, Optional.empty(), false);
+            this(plan, params, indices, cut, dynamicFilterMode, Optional.empty(), false);
         }
 
         /** The second run, by another plan, of a query that has failed. */
         public Query again(Plan other) {
-            return new Query(other, params, indices, cut, false, dynamicFilterMode, memoryLimit, false);
+            return new Query(other, params, indices, cut, dynamicFilterMode, memoryLimit, false);
         }
     }
 

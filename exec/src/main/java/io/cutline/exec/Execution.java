@@ -2,9 +2,7 @@ package io.cutline.exec;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Batch;
-import io.cutline.core.wire.Tag;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -34,7 +32,7 @@ public interface Execution extends AutoCloseable {
             long bytesSpilled,
             long retries,
             long hedges,
-            Reuse reuse,
+
             long cpuNanos) {
         public static final Stats NONE = new Stats(0, Map.of(), 0, 0, 0, 0);
 
@@ -45,16 +43,11 @@ public interface Execution extends AutoCloseable {
                 long bytesSpilled,
                 long retries,
                 long hedges) {
-            this(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, Reuse.NONE, 0);
-        }
-
-        public Stats with(Reuse other) {
-            return new Stats(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, other, cpuNanos);
+            this(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, 0);
         }
 
         public Stats plusCpu(long nanos) {
-            return new Stats(
-                    keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, reuse, cpuNanos + nanos);
+            return new Stats(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, cpuNanos + nanos);
         }
 
         public Stats plus(Stats other) {
@@ -67,28 +60,7 @@ public interface Execution extends AutoCloseable {
                     bytesSpilled + other.bytesSpilled,
                     retries + other.retries,
                     hedges + other.hedges,
-                    Reuse.NONE,
                     cpuNanos + other.cpuNanos);
-        }
-    }
-
-    /** What a query had to do with the answers that are kept for repeats. */
-    enum Reuse {
-        @Tag(0)
-        NONE,
-        /** It ran in full, and what it found is now kept. */
-        @Tag(1)
-        BUILT,
-        /** A kept answer was brought up to its cut. */
-        @Tag(2)
-        PATCHED,
-        /** Its indices have had no write since the cut of a kept answer. */
-        @Tag(3)
-        UNCHANGED;
-
-        @Override
-        public String toString() {
-            return name().toLowerCase(Locale.ROOT);
         }
     }
 

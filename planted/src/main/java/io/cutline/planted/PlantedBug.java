@@ -14,7 +14,6 @@ import io.cutline.exec.exchange.NoFailover;
 import io.cutline.exec.task.RewindTooFar;
 import io.cutline.raft.recovery.TrustAnyDisk;
 import io.cutline.server.rest.WriteAsksEveryGroup;
-import io.cutline.view.ReuseUnpatched;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -29,7 +28,6 @@ public enum PlantedBug {
     SHARE_HELD_CUT(ShareHeldCut.class),
     RARE_CUTS(RareCuts.class),
     SKIP_LOG_ON_START(SkipLogOnStart.class),
-    REUSE_UNPATCHED(ReuseUnpatched.class),
     SHARED_KEY_COUNTS_ONCE(SharedKeyCountsOnce.class),
     NO_FAILOVER(NoFailover.class),
     WRITE_ASKS_EVERY_GROUP(WriteAsksEveryGroup.class);

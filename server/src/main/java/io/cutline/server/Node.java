@@ -44,8 +44,6 @@ import io.cutline.snapshot.Snapshots;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.session.SqlService;
-import io.cutline.view.ViewEngine;
-import io.cutline.view.ViewSettings;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -115,9 +113,8 @@ public final class Node implements AutoCloseable {
                 cluster.shardStore(),
                 config.data().resolve("spill"));
         engine = new QueryEngine(host, EngineSettings.fromSystem(), cluster.memory(), cluster.cpu(), meters);
-        var views = new ViewEngine(engine, host, ViewSettings.in(cluster.memory()), cuts::keep, meters);
         sessions =
-                new SqlService(cluster.catalog(), cuts, views, cluster.detours(), queryThread, InstantSource.system());
+                new SqlService(cluster.catalog(), cuts, engine, cluster.detours(), queryThread, InstantSource.system());
         warmUp = new WarmUp(
                 sessions, cluster.shardStore().joinIndices(), config.data().resolve("queries"));
     }

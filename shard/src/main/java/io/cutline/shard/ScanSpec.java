@@ -20,7 +20,6 @@ import java.util.stream.Stream;
  *     {@code max_terms_count}
  * @param terms and whose values are in every one of these lists
  * @param bloomPredicates and pass every one of these
- * @param since present for a scan of {@link #changes}
  * @param share present if only about this share of the rows is wanted, picked at random. For a scan with no filter and no list
  */
 public record ScanSpec(
@@ -29,35 +28,24 @@ public record ScanSpec(
         List<Terms> terms,
         List<BloomPredicate> bloomPredicates,
         List<Integer> output,
-        Optional<Since> since,
         @Added(tag = 0, skippable = true) Optional<Double> share) {
     public ScanSpec(
             List<Column> columns,
             Expr filter,
             List<Terms> terms,
             List<BloomPredicate> bloomPredicates,
-            List<Integer> output,
-            Optional<Since> since) {
-        this(columns, filter, terms, bloomPredicates, output, since, Optional.empty());
+            List<Integer> output) {
+        this(columns, filter, terms, bloomPredicates, output, Optional.empty());
     }
 
     /** Each row is given with this chance, whatever its neighbours are. It costs by the rows that it gives. */
     public static ScanSpec sample(List<Column> columns, double share) {
         List<Integer> all = IntStream.range(0, columns.size()).boxed().toList();
-        return new ScanSpec(columns, Expr.TRUE, List.of(), List.of(), all, Optional.empty(), Optional.of(share));
-    }
-
-    /**
-     * Every row that a reader sees and one at an earlier number did not, and the other way round. After the columns comes a
-     * bigint: 1 for a row that appeared, and -1 for one that vanished. It fails with CUT_UNAVAILABLE if the earlier number has expired.
-     */
-    public static ScanSpec changes(List<Column> columns, Since since) {
-        List<Integer> all = IntStream.range(0, columns.size()).boxed().toList();
-        return new ScanSpec(columns, Expr.TRUE, List.of(), List.of(), all, Optional.of(since));
+        return new ScanSpec(columns, Expr.TRUE, List.of(), List.of(), all, Optional.of(share));
     }
 
     public ScanSpec(List<Column> columns, Expr filter, List<Terms> terms, List<Integer> output) {
-        this(columns, filter, terms, List.of(), output, Optional.empty());
+        this(columns, filter, terms, List.of(), output);
     }
 
     /** How many terms a conjunct counts for: the values of all the IN lists within it. */
@@ -82,15 +70,15 @@ public record ScanSpec(
     }
 
     public ScanSpec withFilter(Expr other) {
-        return new ScanSpec(columns, other, terms, bloomPredicates, output, since);
+        return new ScanSpec(columns, other, terms, bloomPredicates, output);
     }
 
     public ScanSpec withTerms(List<Terms> others) {
-        return new ScanSpec(columns, filter, others, bloomPredicates, output, since, share);
+        return new ScanSpec(columns, filter, others, bloomPredicates, output, share);
     }
 
     public ScanSpec withBloomPredicates(List<BloomPredicate> others) {
-        return new ScanSpec(columns, filter, terms, others, output, since, share);
+        return new ScanSpec(columns, filter, terms, others, output, share);
     }
 
     /** With this column at the end of its output. */
@@ -101,12 +89,8 @@ public record ScanSpec(
                 terms,
                 bloomPredicates,
                 Stream.concat(output.stream(), Stream.of(columns.size())).toList(),
-                since,
                 share);
     }
-
-    /** A sequence number for each shard of the index. */
-    public record Since(long[] seqNos) {}
 
     /** Admits the values that a filter may contain, and never NULL. It has no terms, so the cap on them does not apply. */
     public record BloomPredicate(int column, BloomFilter filter) {}

@@ -280,7 +280,6 @@ class OpenSearchConventionsTest {
         answers.forEach((query, answer) -> assertThat(rows(query)).as(query).isEqualTo(answer));
         String join = "SELECT sum(n) FROM posts JOIN users ON n = ANY (by)";
         assertThat(rows("EXPLAIN " + join)).contains("unnest");
-        // Repeats are answered from a view, which follows the changes.
         for (int i = 1; i <= 8; i++) {
             put("/posts/_doc/more" + i, "{'by': [3, 3]}").require();
             assertThat(rows(join)).isEqualTo("[[" + (5 + 3 * i) + "]]");

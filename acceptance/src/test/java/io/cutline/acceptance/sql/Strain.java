@@ -10,14 +10,11 @@ enum Strain {
     /** A build side of two rows is divided among nodes. Every scan that could use a projection does. */
     DIVIDED,
     /** Both, with room enough that one query mixes tables in memory and on disk, and with scans that go through relays. Projections and dictionaries come and go. */
-    MIXED,
-    /** Every repeated query is answered from what its owner keeps, whatever that costs. */
-    REUSED;
+    MIXED;
 
     Map<String, String> properties() {
         return switch (this) {
             case NONE -> Map.of();
-            case REUSED -> Map.of("cutline.view_eager", "true");
             case SPILLING ->
                 Map.of("cutline.spill_above", "256", "cutline.projections", "off", "cutline.key_numbers", "off");
             case DIVIDED -> Map.of("cutline.task_rows", "1", "cutline.projections", "on", "cutline.key_numbers", "on");
@@ -40,6 +37,6 @@ enum Strain {
 
     /** Under strain, every other client sends all its keys as filters. */
     String dynamicFilterMode(int client) {
-        return this != NONE && this != REUSED && client % 2 == 0 ? "filter" : "auto";
+        return this != NONE && client % 2 == 0 ? "filter" : "auto";
     }
 }

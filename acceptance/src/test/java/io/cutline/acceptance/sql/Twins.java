@@ -49,10 +49,6 @@ final class Twins implements AutoCloseable {
         this.strain = strain;
         LocalCluster.Builder builder = LocalCluster.ofNodes(NODES).heap("1g");
         strain.properties().forEach(builder::property);
-        if (strain != Strain.NONE && strain != Strain.REUSED) {
-            // A query that is asked again, to be explained, must take the same path again.
-            builder.property("cutline.view_memory", "0");
-        }
         cluster = builder.start();
         indices = new Indices(cluster.rest(0));
     }

@@ -10,7 +10,7 @@ public enum Priority {
     /** Known to be heavy, so it gets no head start. */
     @Tag(1)
     HEAVY,
-    /** Nobody waits for it: views, warm-up and other upkeep. On a node that is full it only creeps. */
+    /** Nobody waits for it: warm-up and other upkeep. On a node that is full it only creeps. */
     @Tag(2)
     BACKGROUND
 }

@@ -204,11 +204,14 @@ public final class Memory implements MemoryAccount, AutoCloseable {
         }
         // nodes.
         ErrorCode code = isAtFault(refusal) ? ErrorCode.OUT_OF_MEMORY : ErrorCode.OVERLOADED;
-        NodeSetting setting = pool.use() == MemoryUse.VIEWS ? NodeSetting.VIEW_MEMORY : NodeSetting.NODE_QUERY_MEMORY;
         if (!pool.exceedsLimit(refusal.bytes)) {
             throw code.error(
-                    needs, "it can have of ", setting.key(), " while other work fills ", NodeSetting.MEMORY.key());
+                    needs,
+                    "it can have of ",
+                    NodeSetting.NODE_QUERY_MEMORY.key(),
+                    " while other work fills ",
+                    NodeSetting.MEMORY.key());
         }
-        throw code.error(needs, setting.key(), " allows (", pool.limitBytes(), " bytes)");
+        throw code.error(needs, NodeSetting.NODE_QUERY_MEMORY.key(), " allows (", pool.limitBytes(), " bytes)");
     }
 }

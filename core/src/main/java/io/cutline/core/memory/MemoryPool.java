@@ -44,7 +44,6 @@ public final class MemoryPool {
         long offHeap = settings.get(NodeSetting.OFF_HEAP_MEMORY);
         long percent = heap / 100;
         return new MemoryPool(heap, offHeap, use -> switch (use) {
-            case VIEWS -> new Share(0, settings.get(NodeSetting.VIEW_MEMORY));
             case PLANS -> new Share(percent, 4 * percent);
             case COLUMNS -> new Share(8 * percent, heap);
             case MEMTABLES -> new Share(12 * percent, 24 * percent);

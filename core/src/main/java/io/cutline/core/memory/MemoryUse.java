@@ -4,8 +4,6 @@ import java.util.Locale;
 
 /** What memory is held for, in the order in which it is taken back. Each can take from those before it. */
 public enum MemoryUse {
-    /** Views and their changefeeds. They are dropped. */
-    VIEWS,
     /** Cached plans and samples. They are dropped. */
     PLANS,
     /** Columns, postings and dictionaries. They move off the heap, or are dropped. */

@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
 public sealed interface Kind {
     Kind BYTES = new Size();
     Kind TIME = new Time();
-    Kind FLAG = new Flag();
     Kind FOLDER = new Folder();
     Pattern AMOUNT = Pattern.compile("(\\d{1,18}) ?([a-z%]*)");
 
@@ -91,27 +90,6 @@ public sealed interface Kind {
                 throw new IllegalArgumentException(expected);
             }
             return value;
-        }
-    }
-
-    record Flag() implements Kind {
-        @Override
-        public String name() {
-            return "flag";
-        }
-
-        @Override
-        public long parse(String text, long heapBytes) {
-            return switch (text) {
-                case "true" -> 1;
-                case "false" -> 0;
-                default -> throw new IllegalArgumentException("true or false");
-            };
-        }
-
-        @Override
-        public String print(long value) {
-            return Boolean.toString(value != 0);
         }
     }
 

@@ -40,14 +40,6 @@ public enum NodeSetting {
             Kind.count(2),
             "24",
             "No node in a tree of relays divides its work into more parts than this, or among small nodes than 8."),
-    VIEW_MEMORY(Kind.BYTES, "16%", "What a node may keep for repeated queries. 0 turns views off."),
-    VIEW_OWNERS(Kind.count(1), "3", "How many nodes keep the views over one large index. Each fetches its changes."),
-    /**
-     * Gains certainty that a repeated query is answered from a view, however small its data. No gain in speed was
-     * measured. It is off because askers then wait for every build and patch: when all did, one repeat took 792 ms
-     * where a full run took 48. Turn it on only to test views. See journal/views-in-the-background.md.
-     */
-    VIEW_EAGER(Kind.FLAG, "false", "Keeps a view whatever it costs. For tests."),
     RECOVERY_RATE(
             Kind.BYTES,
             "100mb",
@@ -121,11 +113,6 @@ public enum NodeSetting {
     public Duration time() {
         assert kind.equals(Kind.TIME) : this;
         return Duration.ofMillis(value());
-    }
-
-    public boolean isOn() {
-        assert kind.equals(Kind.FLAG) : this;
-        return value() != 0;
     }
 
     public String choice() {

@@ -60,24 +60,24 @@ class MemoryPoolTest {
     }
 
     @Test
-    void viewsGoFirstAndThenColumnsDownToTheirGuarantee() {
-        ChildPool views = fullCache(MemoryUse.VIEWS, 10_000_000);
-        ChildPool columns = fullCache(MemoryUse.COLUMNS, 35_000_000);
+    void plansGoFirstAndThenColumnsDownToTheirGuarantee() {
+        ChildPool plans = fullCache(MemoryUse.PLANS, 2_800_000);
+        ChildPool columns = fullCache(MemoryUse.COLUMNS, 42_200_000);
         Memory query = query();
 
-        query.add(6_000_000);
-        assertThat(asked).containsExactly(MemoryUse.VIEWS);
-        assertThat(views.usedBytes()).isPositive();
+        query.add(3_000_000);
+        assertThat(asked).containsExactly(MemoryUse.PLANS);
+        assertThat(plans.usedBytes()).isGreaterThan(plans.guaranteedBytes());
 
-        query.add(29_000_000);
-        assertThat(asked).containsExactly(MemoryUse.VIEWS, MemoryUse.VIEWS, MemoryUse.COLUMNS);
-        assertThat(views.usedBytes()).isZero();
-        assertThat(views.revokedBytes()).isEqualTo(10_000_000);
+        query.add(32_000_000);
+        assertThat(asked).containsExactly(MemoryUse.PLANS, MemoryUse.PLANS, MemoryUse.COLUMNS);
+        assertThat(plans.usedBytes()).isEqualTo(plans.guaranteedBytes());
+        assertThat(plans.revokedBytes()).isEqualTo(2_800_000 - plans.guaranteedBytes());
 
         fill(pool.child(MemoryUse.HTTP_REQUESTS));
         fill(pool.child(MemoryUse.WRITES));
         assertThat(columns.usedBytes()).isEqualTo(columns.guaranteedBytes());
-        assertThat(views.tryCharge(100_000)).isFalse();
+        assertThat(plans.tryCharge(100_000)).isFalse();
     }
 
     @Test
@@ -111,7 +111,7 @@ class MemoryPoolTest {
     void threadsThatRaceNeverHoldTooMuchAndLeaveNothingBehind() {
         AtomicLong granted = new AtomicLong();
         try (var threads = Executors.newFixedThreadPool(4)) {
-            Stream.of(MemoryUse.VIEWS, MemoryUse.COLUMNS, MemoryUse.QUERIES, MemoryUse.QUERIES)
+            Stream.of(MemoryUse.PLANS, MemoryUse.COLUMNS, MemoryUse.QUERIES, MemoryUse.QUERIES)
                     .map(use -> CompletableFuture.runAsync(() -> churn(use, granted), threads))
                     .toList()
                     .forEach(CompletableFuture::join);

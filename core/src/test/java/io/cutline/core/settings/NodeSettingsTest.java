@@ -66,7 +66,6 @@ class NodeSettingsTest {
         "cutline.cores, 0",
         "cutline.cores, 3000000000",
         "cutline.slow_query, 5",
-        "cutline.view_eager, yes",
         "cutline.querry_memory, 1"
     })
     void aMistakeIsRefusedByName(String key, String value) {

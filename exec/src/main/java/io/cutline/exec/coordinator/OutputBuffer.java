@@ -93,14 +93,6 @@ final class OutputBuffer {
         }
     }
 
-    /** Takes a whole answer without waiting, or throws if there is no memory for it. */
-    void fill(List<Batch> answer) {
-        change(() -> {
-            answer.forEach(batch -> add(piecesOf(batch)));
-            ended = true;
-        });
-    }
-
     private static List<Charged> piecesOf(Batch rows) {
         long bytes = rows.sizeInBytes();
         return bytes <= 2 * PIECE_BYTES
@@ -296,7 +288,7 @@ final class OutputBuffer {
         }
     }
 
-    boolean mayHaveToSpool() {
+    private boolean mayHaveToSpool() {
         return spool.isOpen() || memory.used() > 2 * PIECE_BYTES;
     }
 

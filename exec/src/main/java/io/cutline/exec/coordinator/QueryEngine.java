@@ -3,7 +3,6 @@ package io.cutline.exec.coordinator;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
-import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
@@ -25,8 +24,6 @@ import io.cutline.net.state.Timings;
 import io.cutline.plan.physical.Binding;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.PhysicalPlanner;
-import io.cutline.plan.physical.Pipeline;
-import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardStore;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -181,19 +178,6 @@ public final class QueryEngine implements Engine, AutoCloseable {
         return coordinator.cpu();
     }
 
-    /** Scans one index at the query's cut, in place of the query's plan. */
-    public Execution scan(Query query, String index, ScanSpec spec) {
-        Pipeline pipeline =
-                new Pipeline(new Pipeline.Scan(index, spec, List.of(), Optional.empty(), Optional.empty()), List.of());
-        return new QueryRun(
-                coordinator, query, coordinator.queryPermits().get(), _ -> new PhysicalPlan(List.of(), pipeline));
-    }
-
-    /** Gives rows that are already known as a query would. Throws if there is no memory for them. */
-    public Execution deliver(List<Batch> rows, Execution.Stats stats) {
-        return new Delivery(coordinator, rows, stats);
-    }
-
     /** About how many rows a query without parameters would give. */
     public double estimateRows(Query query) {
         try (Memory memory = coordinator.accounts().get()) {
@@ -201,10 +185,6 @@ public final class QueryEngine implements Engine, AutoCloseable {
             return PhysicalPlanner.estimate(query.plan(), new Binding(List.of(), 0), scans)
                     .rows();
         }
-    }
-
-    public ExchangeManager exchanges() {
-        return coordinator.exchanges();
     }
 
     @Override

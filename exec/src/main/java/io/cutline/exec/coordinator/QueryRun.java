@@ -8,12 +8,14 @@ import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
+import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Permit;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Replanner;
 import io.cutline.plan.physical.ShardCursor;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -27,7 +29,10 @@ import java.util.stream.Stream;
  * <p>Until it has given a row, a query that finds memory short may drop all that it holds, queue, and start over at the same cut.
  * Until then it may also change to a better plan, if a table is far from its estimate.
  */
-final class QueryRun extends BufferedExecution {
+final class QueryRun implements Execution, OutputBuffer.Owner, IdleCursors.Cursor {
+    private final Coordinator coordinator;
+    private final OutputBuffer output;
+    private final Memory outputMemory;
     private final Engine.Query query;
     private final Permit place;
     private final Function<Subqueries, PhysicalPlan> planner;
@@ -43,7 +48,11 @@ final class QueryRun extends BufferedExecution {
     private boolean lowMemory;
 
     QueryRun(Coordinator coordinator, Engine.Query query, Permit place, Function<Subqueries, PhysicalPlan> planner) {
-        super(coordinator);
+        this.coordinator = coordinator;
+        outputMemory = coordinator.accounts().get();
+        Spool spool = new Spool(
+                coordinator.spillFolder().forQuery(coordinator.settings().spill()));
+        output = new OutputBuffer(outputMemory, spool, this);
         this.query = query;
         this.place = place;
         this.planner = planner;
@@ -106,19 +115,40 @@ final class QueryRun extends BufferedExecution {
 
     @Override
     public void cancel(CutlineException reason) {
-        super.cancel(reason);
+        output.fail(reason);
         control.cancel(reason);
     }
 
     @Override
     public long heldBytes() {
-        return attempt.memory.used() + super.heldBytes();
+        return attempt.memory.used() + outputMemory.used();
     }
 
     @Override
     public void evict(CutlineException reason) {
-        super.evict(reason);
+        output.failIfFree(reason);
         attempt.memory.close();
+    }
+
+    @Override
+    public void unread(Batch rows) {
+        output.unread(rows);
+    }
+
+    @Override
+    public Duration patience() {
+        return coordinator.idleCursors().patience();
+    }
+
+    @Override
+    public void setReaderIdle(boolean idle) {
+        coordinator.idleCursors().mark(this, idle);
+    }
+
+    @Override
+    public void close() {
+        cancel(ErrorCode.CANCELLED.error("the query was closed"));
+        output.releaseTaken();
     }
 
     boolean isReaderIdle() {

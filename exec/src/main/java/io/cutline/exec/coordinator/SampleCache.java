@@ -82,7 +82,7 @@ final class SampleCache {
     }
 
     Sample sample(Fragment.Target target, ScanSpec spec, Source shard) {
-        if (!spec.bloomPredicates().isEmpty() || spec.since().isPresent()) {
+        if (!spec.bloomPredicates().isEmpty()) {
             return shard.sample(spec);
         }
         BitSet tested = Exprs.columns(spec.filter());

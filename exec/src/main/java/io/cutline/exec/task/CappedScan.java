@@ -65,8 +65,7 @@ record CappedScan(Fragment.Target target, ScanSpec scan, Optional<ScanSpec.Terms
         List<ScanSpec.BloomPredicate> bloomPredicates = Stream.concat(
                         whole.bloomPredicates().stream(), lists.stream().map(CappedScan::bloomPredicateOf))
                 .toList();
-        var scan = new ScanSpec(
-                whole.columns(), Exprs.and(pushed), List.of(), bloomPredicates, whole.output(), whole.since());
+        var scan = new ScanSpec(whole.columns(), Exprs.and(pushed), List.of(), bloomPredicates, whole.output());
         return new CappedScan(target, scan, batched, Exprs.and(checked));
     }
 

@@ -30,8 +30,8 @@ final class CheckingScanner implements Scanner {
         Exprs.columns(condition).stream()
                 .filter(column -> !spec.output().contains(column))
                 .forEach(output::add);
-        this.shards = scanners.apply(new ScanSpec(
-                spec.columns(), spec.filter(), spec.terms(), spec.bloomPredicates(), output, spec.since()));
+        this.shards = scanners.apply(
+                new ScanSpec(spec.columns(), spec.filter(), spec.terms(), spec.bloomPredicates(), output));
         this.condition = Evaluator.compile(Exprs.remap(condition, output::indexOf));
         this.width = spec.output().size();
     }

@@ -152,8 +152,7 @@ final class PlainJoinIndices implements JoinIndices {
                             .collect(Collectors.groupingBy(Member::key)));
             List<Integer> all =
                     IntStream.range(0, spec.columns().size()).boxed().toList();
-            var whole = new ScanSpec(
-                    spec.columns(), spec.filter(), spec.terms(), spec.bloomPredicates(), all, spec.since());
+            var whole = new ScanSpec(spec.columns(), spec.filter(), spec.terms(), spec.bloomPredicates(), all);
             store.scanner(index, whole).scanAll(readers, Optional.empty(), batch -> {
                 for (int at = 0; at < batch.rows(); at++) {
                     List<List<Object>> rows = List.of(batch.row(at));

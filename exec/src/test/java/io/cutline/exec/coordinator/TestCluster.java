@@ -273,7 +273,7 @@ public class TestCluster implements AutoCloseable {
     }
 
     public Engine.Query query(Plan plan, Cut cut, Engine.DynamicFilterMode dynamicFilterMode) {
-        return new Engine.Query(plan, List.of(), indices, cut, false, dynamicFilterMode);
+        return new Engine.Query(plan, List.of(), indices, cut, dynamicFilterMode);
     }
 
     public Execution start(String node, Plan plan) {

@@ -46,11 +46,7 @@ class RateOptions {
     @Option(names = "--connections", paramLabel = "N", description = "SQL connections.")
     int connections = 900;
 
-    /**
-     * With 200 dashboards on {@code large}, the cache cut a join from 89 to 98 CPU-ms to 9 to 14. It is off here,
-     * though on in a node, so that the benchmark times joins and not their reuse. Turn it on together with {@code
-     * --dashboards}. See journal/reuse-across-cuts.md.
-     */
+    /** Only nodes that keep answers, as ba9da66c does, heed it. It is off so that joins are timed. See journal/deleting-views.md. */
     @Option(names = "--cache", paramLabel = "on|off", description = "The setting of cutline.cache.")
     Switch cache = Switch.OFF;
 

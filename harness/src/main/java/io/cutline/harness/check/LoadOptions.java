@@ -38,10 +38,7 @@ final class LoadOptions {
     @Option(names = "--connections", paramLabel = "N", description = "SQL connections for those joins.")
     int connections = 60;
 
-    /**
-     * Gains a check of reused answers, which is nothing to measure. It is off because the probes repeat four queries,
-     * and would then stop testing scans. Turn it on after a change to views. See journal/fault-check.md.
-     */
+    /** Gains nothing but on nodes that keep answers, as ba9da66c does, so it is off. See journal/deleting-views.md. */
     @Option(
             names = "--cache",
             paramLabel = "on|off|both",

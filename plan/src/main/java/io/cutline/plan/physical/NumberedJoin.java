@@ -276,7 +276,6 @@ public record NumberedJoin(
     /** Whether it reads whole shards, with a filter that a shard takes in one piece. */
     private static boolean isWhole(Pipeline.Scan scan, PhysicalPlanner.Counts facts) {
         return !(scan.extent().orElse(null) instanceof Pipeline.Rest)
-                && scan.spec().since().isEmpty()
                 && scan.spec().mostTerms() <= facts.maxTerms(scan);
     }
 

@@ -30,8 +30,7 @@ public record Pipeline(Source source, List<Step> steps) {
 
         /** The same rows, in other columns. */
         public Scan giving(List<Integer> output) {
-            var other = new ScanSpec(
-                    spec.columns(), spec.filter(), spec.terms(), spec.bloomPredicates(), output, spec.since());
+            var other = new ScanSpec(spec.columns(), spec.filter(), spec.terms(), spec.bloomPredicates(), output);
             return new Scan(index, other, keys, estimate, extent);
         }
 

@@ -156,7 +156,7 @@ final class ResultJson {
 
     private static void stats(JsonGenerator json, Execution.Stats stats) throws IOException {
         json.writeObjectFieldStart("stats");
-        json.writeStringField("reuse", stats.reuse().toString());
+        json.writeStringField("reuse", "none");
         json.writeNumberField("keys_pushed", stats.keysPushed());
         json.writeObjectFieldStart("docs_visited");
         for (var visited : new TreeMap<>(stats.docsVisited()).entrySet()) {

@@ -14,7 +14,6 @@ import io.cutline.shard.part.ElementPart;
 import io.cutline.shard.part.ElementShard;
 import io.cutline.shard.part.PartsReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -37,14 +36,9 @@ public final class ElementScanner implements Scanner {
         if (!spec.columns().stream().allMatch(column -> column.nesting().equals(nesting))) {
             throw new IllegalArgumentException("the columns are of several tables: " + spec.columns());
         }
-        Optional<ScanSpec.Since> since = spec.since()
-                .map(old -> new ScanSpec.Since(
-                        Arrays.stream(old.seqNos()).map(ElementShard::through).toArray()));
-        ScanSpec ofElements =
-                since.map(old -> ScanSpec.changes(spec.columns(), old)).orElse(spec);
-        inAnyOrder = scanners.apply(ofElements);
+        inAnyOrder = scanners.apply(spec);
         seqNoAt = spec.output().size();
-        inOrder = Suppliers.memoize(() -> scanners.apply(ofElements.alsoGiving(Column.SEQ_NO.in(nesting))));
+        inOrder = Suppliers.memoize(() -> scanners.apply(spec.alsoGiving(Column.SEQ_NO.in(nesting))));
     }
 
     @Override

@@ -39,8 +39,7 @@ public final class IndexedJoins implements JoinIndices {
     @Override
     public JoinScanner scanner(UUID index, ScanSpec spec, List<IndexJoin> joins, MemoryAccount memory) {
         checkTerms.accept(index, spec);
-        boolean possible = spec.since().isEmpty()
-                && spec.share().isEmpty()
+        boolean possible = spec.share().isEmpty()
                 && ColumnScanner.canProject(spec)
                 && joins.stream()
                         .skip(1)

@@ -20,7 +20,6 @@ import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.LocalNumberings;
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.projection.ShardFolder;
-import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
 import io.cutline.shard.scan.ElementScanner;
 import io.cutline.shard.scan.IndexedJoins;
@@ -179,14 +178,6 @@ public final class LuceneShardStore implements ShardStore {
     }
 
     private Scanner scannerOfParts(UUID index, ScanSpec spec) {
-        if (spec.since().isPresent()) {
-            return new ChangeScanner(
-                    spec.output().stream()
-                            .map(column ->
-                                    workshop.cache().field(index, spec.columns().get(column)))
-                            .toList(),
-                    spec.since().get());
-        }
         return new ColumnScanner(spec, column -> workshop.cache().field(index, column), projections);
     }
 

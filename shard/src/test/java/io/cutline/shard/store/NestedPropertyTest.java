@@ -28,12 +28,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -87,7 +85,6 @@ class NestedPropertyTest {
                 }
                 check(one, one.shard.maxSeqNo(), lines());
                 check(one, before, earlier);
-                checkChanges(one, before, earlier);
             }
             assertThat(one.store.projectedScans()).isPositive();
             for (var source : sources.entrySet()) {
@@ -176,17 +173,6 @@ class NestedPropertyTest {
                         .map(line -> line.subList(0, 1))
                         .distinct()
                         .toList());
-    }
-
-    private void checkChanges(OneShard one, long since, List<List<Object>> earlier) {
-        Set<List<Object>> patched = new LinkedHashSet<>(earlier);
-        for (List<Object> change :
-                paged(one, ScanSpec.changes(COLUMNS, new ScanSpec.Since(new long[] {since})), one.shard.maxSeqNo())) {
-            List<Object> line = change.subList(0, COLUMNS.size());
-            assertThat(change.getLast().equals(1L) ? patched.add(line) : patched.remove(line))
-                    .isTrue();
-        }
-        assertThat(List.copyOf(patched)).isEqualTo(lines());
     }
 
     /** Stops as early as it can, over and over. */

@@ -21,10 +21,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -181,7 +179,6 @@ class ShardPropertyTest {
         assertThat(scanner.estimate(List.of(reader))).isGreaterThanOrEqualTo(Math.min(1, expected.size()));
 
         checkResume(anyCopy(), spec, seqNo, expected);
-        checkChanges(copy, reader, floor + (seqNo - floor) / 2);
         if (held.size() > 20) {
             Held old = held.remove();
             assertThat(Scans.rows(old.scanner(), old.reader(), -1))
@@ -189,25 +186,6 @@ class ShardPropertyTest {
                     .isEqualTo(old.rows());
             old.reader().close();
         }
-    }
-
-    private void checkChanges(Copy copy, ShardReader reader, long since) {
-        List<List<Object>> before = model.rowsAt(since, Draws.COLUMNS);
-        List<List<Object>> after = model.rowsAt(reader.seqNo(), Draws.COLUMNS);
-        long[] seqNos = new long[SHARD + 1];
-        seqNos[SHARD] = since;
-        Scanner changes = copy.store.scanner(INDEX, ScanSpec.changes(Draws.COLUMNS, new ScanSpec.Since(seqNos)));
-        assertThat(Scans.rows(changes, reader, -1))
-                .as("changes from %d to %d", since, reader.seqNo())
-                .isEqualTo(Stream.concat(onlyIn(before, after, -1), onlyIn(after, before, 1))
-                        .toList());
-    }
-
-    private static Stream<List<Object>> onlyIn(List<List<Object>> rows, List<List<Object>> others, long sign) {
-        Set<List<Object>> common = new HashSet<>(others);
-        return rows.stream()
-                .filter(row -> !common.contains(row))
-                .map(row -> Stream.concat(row.stream(), Stream.of(sign)).toList());
     }
 
     private void checkResume(Copy other, ScanSpec spec, long seqNo, List<List<Object>> expected) throws IOException {

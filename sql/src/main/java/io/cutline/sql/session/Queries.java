@@ -284,8 +284,6 @@ final class Queries implements QueryResult.Owner {
         planned.compiled().settings().forEach(name -> params.add(new Expr.Literal(Type.TEXT, settings.get(name))));
         Map<String, IndexInfo> indices = new HashMap<>();
         snapshot.report().ifPresent(cut -> cut.indices().forEach(index -> indices.put(index.name(), index)));
-        boolean cache = settings.get(Setting.CACHE).equals("on")
-                && snapshot.cut().name().isEmpty();
         var dynamicFilterMode = Engine.DynamicFilterMode.valueOf(
                 settings.get(Setting.DYNAMIC_FILTER_MODE).toUpperCase(Locale.ROOT));
         snapshot.report().ifPresent(settings::noteCut);
@@ -294,7 +292,6 @@ final class Queries implements QueryResult.Owner {
                 params,
                 indices,
                 snapshot.cut(),
-                cache,
                 dynamicFilterMode,
                 host.caller().limit(Limit.Resource.QUERY_MEMORY),
                 planned.compiled().subqueryRisk() == SubqueryRisk.ANY_TIME);

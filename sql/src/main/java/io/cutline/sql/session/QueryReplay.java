@@ -114,8 +114,7 @@ public final class QueryReplay {
 
     private boolean answers(Sample sample) {
         for (long leftMillis = leftMillis(); leftMillis > 0; leftMillis = leftMillis()) {
-            Settings settings =
-                    new Settings(Map.of("statement_timeout", String.valueOf(leftMillis), "cutline.cache", "off"));
+            Settings settings = new Settings(Map.of("statement_timeout", String.valueOf(leftMillis)));
             try (SqlSession session = new SqlSession(host, settings, Accounts.NONE, ViewStore.NONE)) {
                 session.set(Setting.TIME_ZONE.key, sample.timeZone());
                 Prepared query =

@@ -23,6 +23,7 @@ enum Setting {
     MAX_STALENESS("cutline.max_staleness", "30s", Syntax::duration),
     MAX_QUEUE_WAIT("cutline.max_queue_wait", "2s", Syntax::duration),
     IDLE_CURSOR_TIMEOUT("cutline.idle_cursor_timeout", "10min", Syntax::duration),
+    /** Accepted, and has no effect: no answer is kept. */
     CACHE("cutline.cache", "on", Syntax::bool),
     /**
      * Forcing a way gains time only where the planner chooses wrongly, which it did in none of the 13 cases measured.

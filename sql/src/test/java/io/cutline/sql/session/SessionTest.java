@@ -229,7 +229,6 @@ class SessionTest {
         assertThat(node.wanted.getLast())
                 .extracting(Cuts.Wanted::latest, Cuts.Wanted::leastId, Cuts.Wanted::maxStaleness)
                 .containsExactly(true, 55L, Duration.ofMillis(1500));
-        assertThat(lastQuery().cache()).isFalse();
         assertThat(run("SET cutline.cache = true; RESET ALL; SHOW cutline.cache"))
                 .containsExactly("SET", "RESET", "off");
         assertThat(session.reportedSettings())
