@@ -76,6 +76,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [The order of joins](join-order.md)
 - [Key explosion](key-explosion.md). *Partly reversed: stored keywords now travel [as numbers](keys-as-numbers.md).*
 - [Joins by numbers, in the engine](join-index-engine.md)
+- [What changes between two sets of replicas and sixteen](sixteen-sets.md)
 - [Keys as numbers](keys-as-numbers.md). *Reversed: [shards number their keys](join-index-engine.md), and nothing is translated.*
 - [The first rows of a join](top-k.md)
 - [Joins that do not fit](big-joins.md). *Partly reversed: its queues were mostly replaced in [scheduler](scheduler.md).*

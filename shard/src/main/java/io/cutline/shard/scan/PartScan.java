@@ -114,7 +114,8 @@ public final class PartScan {
             while (next < end) {
                 int[] rows = new int[Math.min(Scan.RUN_ROWS, end - next)];
                 for (int i = 0; i < rows.length; i++) {
-                    rows[i] = rowOf(part, seqNos[next++]);
+                    long guess = i == 0 ? 0 : rows[i - 1] + seqNos[next] - seqNos[next - 1];
+                    rows[i] = rowOf(part, seqNos[next++], (int) Math.min(guess, slice.to() - 1));
                 }
                 out.accept(rows);
             }
@@ -124,8 +125,9 @@ public final class PartScan {
         }
     }
 
-    private static int rowOf(Part part, long seqNo) {
-        int row = part.rowsThrough(seqNo) - 1;
+    /** @param guess is right wherever no write has been merged away since the row before */
+    private static int rowOf(Part part, long seqNo, int guess) {
+        int row = part.seqNo(guess) == seqNo ? guess : part.rowsThrough(seqNo) - 1;
         if (row < 0 || part.seqNo(row) != seqNo) {
             throw noRow(seqNo);
         }

@@ -2,6 +2,8 @@ package io.cutline.shard.numbering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.simulation.Seeds;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +39,30 @@ class NumberSetTest {
                             .flatMapToInt(piece -> Arrays.stream(piece.codes()))
                             .toArray())
                     .isEqualTo(codes);
+        });
+    }
+
+    @Test
+    void keepsMappedCodesAndItsNewestKeysOnTheWire() {
+        Seeds.run(50, seed -> {
+            RandomGenerator random = new SplittableRandom(seed);
+            int[] numbers = numbers(random);
+            int[] map = random.ints(1 + random.nextInt(300), 0, 1 + random.nextInt(200))
+                    .toArray();
+            int[] codes = Arrays.stream(codes(random, numbers.length))
+                    .map(code -> Math.floorMod(code, map.length))
+                    .toArray();
+            NumberSet plain = NumberSet.of(EXTENT, numbers, codes);
+            var newest = new Spelling(EXTENT.name(), 5, new int[] {1, Spelling.NULL, 0, 2}, new byte[] {'a', 'b', 'c'});
+            var sent = new NumberSet(EXTENT, plain.size(), plain.edgeBytes(), plain.codeBytes(), Optional.of(newest))
+                    .withCodes(map);
+
+            NumberSet set = NumberSet.CODEC.decode(NumberSet.CODEC.encode(sent));
+            assertThat(set.numbers()).isEqualTo(numbers);
+            assertThat(set.codes())
+                    .isEqualTo(Arrays.stream(codes).map(code -> map[code]).toArray());
+            Vector keys = set.newest().orElseThrow().startingAt(6).toVector(Type.TEXT);
+            assertThat(IntStream.range(0, keys.size()).mapToObj(keys::get)).containsExactly(null, "", "bc");
         });
     }
 

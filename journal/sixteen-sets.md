@@ -1,0 +1,62 @@
+# What changes between two sets of replicas and sixteen
+
+## The problem
+
+[An eighth of Harborline](an-eighth-with-replicas.md) ran on two sets of three machines, and the whole has sixteen. There was to be one try at the whole. So each query of the mix was followed through the code as it would run there,
+for whatever grows with the workers, or with workers times origin shards. b6c57f5b has the code as it was.
+
+Most of what follows was **found by reading and arithmetic**, and shown by a simulation or a test of plans.
+
+## What grew
+
+| what | on two sets | on sixteen | now |
+| --- | --- | --- | --- |
+| tags of a `spend`: each slice of origin shards had its own for the 50 categories | 800 | 3,200, so 51,000 partial sums | 50 and 800 |
+| pairs of tags of a `threeway` | 1,024 | 4,096 | 8 |
+| copies of the numbers to fetch for `buyer`, `latest` and `top` | 2 | 16 | each node gets its own |
+| bitmaps of the largest `idle`, into one link | 2 MB | 16 MB | 4 into the coordinator, and 3 into each relay |
+| joins in which some worker must ask what a new number spells | many | nearly all | none, if a worker gets four joins a second |
+| shards renumbered a second, once all are worn | 0.6 | 5 | 0.3 |
+| the estimate of a buyer's orders, where the sample has none | 81,000 | 650,000, which divided each `buyer` among two nodes | 31,000 |
+
+**Shared tags.** The coordinator must not open a set, so it puts a map of some 50 bytes before each one's codes. Rewriting the codes would cost 3 ms for a million keys in no useful order. Having origins list their values in one order
+fails whenever a slice lacks a rare one. Values are compared boxed, since the hash tables of operators take the two zeros of a double for one.
+
+**Keys that come with their numbers.** Suppliers get about 200 new numbers a second, and a join waited for its slowest worker's question. That question also queued behind any permutation of 4 MB, and waited 100 ms for a silent origin.
+Polling would take 3,800 calls a second. A set instead carries the keys of the last quarter to half second, about 2 kB in all. The digest checks them like any others.
+
+**Turns.** The limit on renumbering was each node's, and 48 nodes made it 48 times as high, while every worker has to rewrite every slab. A turn by the wall clock needs shards of equal size, and the index's count of them.
+So shard *n* simply waits *n* times what a shard takes.
+
+**Relays by bytes.** Four relays send seven copies in a row where the coordinator sent sixteen. They are used above 4 MB in all. That figure assumes a link of 100 to 200 MB/s, and has not been fitted.
+
+## Choosing replicas
+
+- **One node reads a whole set.** The selector took a scan's cost to be by the shard, so it gave a set's two groups to two replicas, which each walked the same slabs.
+- **A task is overdue by its siblings.** One shape of `spend` varies fifty-fold with its constants. Against the shape's usual time, all sixteen tasks of a heavy one were overdue together, and a light one waited long for a paused node.
+  With eight tasks or more, none is overdue until half have answered, and then between 1.5 and 2.5 times their median. A node that leaves a probe unanswered is still left at once. In simulation that costs under 100 ms.
+- **A node without its index is passed over** for five seconds. It used to send a join of under 20,000 keys back to be run by text. The second round of `top` has 576 keys, so one cold node would have sent whole queries of 600,000 that way.
+  It also did so whenever both its twins were late with a probe. And as a coordinator it did not ask them to locate keys.
+
+## A buyer's orders
+
+The commonest buyer has 7.7 million orders, and is asked for most. By the workload's distributions, **0.3% of the mix returns over 77,000 rows, and 0.7% over 15,000.** A coordinator took about 2.3 µs a row, so those of over 50,000 or so
+use nearly half of the 1% that may be slow, whatever else is done.
+
+- Locating held a lock that every join with a new number needs, for about 1 µs a key. It takes it for 2,048 keys at a time, and looks them up on idle cores.
+- Above 500,000 rows the join is divided, and a task did not know which index was the largest. So the very largest went by text.
+- One query took 16 s, to build the `domain` codes of every segment in which it found a row. That is the likely cause of the eighth's p99 of 830 ms. Few rows are now read from the segment.
+- **Not built:** leaving the key out of what origins send back, for about a tenth. Dividing smaller joins among nodes would move the limit to some 150,000 rows, but estimates are too coarse for that.
+
+## Other joins
+
+A join on several columns goes by the numbers of one that is nearly unique, and tests the others. Full joins, and outer or anti joins that keep the larger side with nothing to drive them, still go by keys: they need every row, and rows with a NULL key are in no slab.
+
+On 256 nodes of one core, with 47,000 orders a set against 60,000 suppliers, join indices cost more than they saved: a p99 of 108 ms against 82. More than 16 workers that each have fewer rows than a small origin therefore get its keys as they are.
+
+## Wrong guesses
+
+- That some coordinator's sample would by chance take the suppliers' key for a repeated one. `RealSizePlansTest` plans the mix with 48 samples, and none does.
+- That `buyer_id = 7` would ask for a projection of its own. It is too cheap to.
+- That 27 nodes on five cores could show a time. They were several times overloaded, and showed only that all 1,786 answers were right through a pause and a kill.
+
