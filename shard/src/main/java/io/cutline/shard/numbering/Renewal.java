@@ -48,7 +48,7 @@ final class Renewal {
     /** How long to wait after the next epoch that this replica fails to keep. Each costs every other node too. */
     private long ticksAfterLoss = LEAST_TICKS;
 
-    // The last epoch that it has wanted to replace, and from when.
+    // The epoch that it wants to replace, or 0, and since when.
     private long wornEpoch;
     private long wornAtTick;
 
@@ -124,7 +124,11 @@ final class Renewal {
         ticksAfterLoss = lost ? 2 * ticksAfterLoss : LEAST_TICKS;
         boolean due = lost || reader.seqNo() - epoch.seqNo() >= writesAllowed(epoch);
         List<Column> order = demand.orderAfter(epoch.order(), due, reader);
-        return lost || ((due || !order.equals(epoch.order())) && hasItsTurn(epoch, reader))
+        if (!due && order.equals(epoch.order())) {
+            wornEpoch = 0;
+            return Optional.empty();
+        }
+        return lost || hasItsTurn(epoch, reader)
                 ? Optional.of(new Write.Renumber(key, order, epoch.number()))
                 : Optional.empty();
     }
