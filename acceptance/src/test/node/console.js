@@ -75,6 +75,26 @@ async function pinsACut() {
   await page.request.delete(extra);
 }
 
+async function namesACut() {
+  const COUNT = 'SELECT count(*) + 200 FROM makers';
+  const extra = `http://${address}/makers/_doc/extra?refresh=wait_for`;
+  await run(COUNT);
+  await see('td', '202');
+  await page.click('#name');
+  await page.request.put(extra, { data: { maker: 'm2' } });
+  await page.fill('#naming-name', 'month_end');
+  await page.click('#naming-save');
+  await see('#cuts li', 'month_end');
+  await page.click('#pin');
+  await run(COUNT);
+  await see('td', '203');
+  await page.click('#cuts button:text-is("month_end")');
+  await see('#summary', 'at cut month_end');
+  await see('td', '202');
+  await page.click('#pin');
+  await page.request.delete(extra);
+}
+
 async function keepsAHistory() {
   await run('SELECT 41');
   await run('SELECT 42');
@@ -205,7 +225,7 @@ async function fitsAThousandNodes() {
 
 try {
   for (const step of [opensWithAStrictPolicy, opensWithTheSchemaAndAnExample, keepsAHistory, completes, marksErrorsInPlace,
-    keepsValuesExact, pinsACut, chartsAndNeverReadsDataAsMarkup, drawsThePlan, cancels, showsAFailover, fitsAThousandNodes]) {
+    keepsValuesExact, pinsACut, namesACut, chartsAndNeverReadsDataAsMarkup, drawsThePlan, cancels, showsAFailover, fitsAThousandNodes]) {
     console.log(step.name);
     await step();
     assert.deepEqual(faults, []);

@@ -25,10 +25,13 @@ export const get = async path => (await call(path, { signal: AbortSignal.timeout
 
 export const post = path => call(path, { method: 'POST' });
 
+const withJson = (method, body) => ({ method, headers: { 'Content-Type': 'application/json' }, body: JSON.stringify(body) });
+
+export const send = async (method, path, body) => (await call(path, withJson(method, body))).json();
+
 /** Every number in the answer is a string of its digits, since a JavaScript number would round a bigint or a numeric. */
 export async function query(request, signal) {
-  const headers = { 'Content-Type': 'application/json' };
-  const response = await call('/_sql', { method: 'POST', headers, body: JSON.stringify(request), signal });
+  const response = await call('/_sql', { ...withJson('POST', request), signal });
   return JSON.parse(withValuesQuoted(await readBounded(response)));
 }
 

@@ -6,6 +6,7 @@ import { Editor } from './editor.js';
 import { example } from './example.js';
 import { History } from './history.js';
 import { ClusterMap } from './map.js';
+import { NamedCuts } from './named.js';
 import { Pin } from './pin.js';
 import { plan } from './plan.js';
 import { showQueries } from './queries.js';
@@ -20,6 +21,7 @@ const editor = new Editor(schema.columns, () => run(false));
 const history = new History(sql => (editor.text = sql));
 const map = new ClusterMap();
 const pin = new Pin();
+const namedCuts = new NamedCuts(pin, () => run(false));
 let running = new AbortController();
 let answer;
 let view = table;
@@ -68,7 +70,7 @@ function stop() {
 
 function summary(elapsedMs, showsPlan) {
   const what = showsPlan ? 'Explained' : counted(answer.rows.length, 'row');
-  const cut = answer.cut ? `, at cut ${answer.cut.id}, which was ${answer.cut.age_ms} ms old` : '';
+  const cut = answer.cut ? `, at cut ${answer.cut.name ?? `${answer.cut.id}, which was ${answer.cut.age_ms} ms old`}` : '';
   return `${what} in ${Math.round(elapsedMs)} ms${cut}`;
 }
 
@@ -107,6 +109,12 @@ async function watchCluster() {
   return Math.max(2000, 100 * nodes.length);
 }
 
+/** The node asks the leaders of all their shards what they keep. */
+async function watchCuts() {
+  await namedCuts.refresh();
+  return 30_000;
+}
+
 async function watchSchema() {
   await schema.refresh();
   if (editor.isUntouched) {
@@ -124,5 +132,6 @@ byId('as-chart').onclick = () => showAs(chart);
 byId('csv').onclick = () => downloadCsv(answer);
 poll(watchNode, () => showCut('this node does not answer', false));
 poll(watchSchema);
+poll(watchCuts);
 setInterval(() => pin.renew(), Pin.RENEW_EVERY_MS);
 poll(watchCluster, () => byId('map').classList.add('stale'));

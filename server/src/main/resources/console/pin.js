@@ -1,4 +1,4 @@
-// The button that makes every query read the cut of an earlier answer.
+// The button that makes every query read the cut of an earlier answer, or a named one.
 import { query } from './api.js';
 import { byId } from './dom.js';
 
@@ -12,17 +12,25 @@ export class Pin {
   #expired = false;
 
   constructor() {
-    this.#button.onclick = () => {
-      this.#pinned = this.#pinned ? null : this.#offered;
-      this.#expired = false;
-      this.#show();
-      this.renew();
-    };
+    this.#button.onclick = () => (this.#pinned ? this.release() : this.hold());
+  }
+
+  /** Pins a cut, and gives it. */
+  hold(cut = this.#pinned ?? this.#offered) {
+    this.#pinned = cut;
+    this.#expired = false;
+    this.#show();
+    this.renew();
+    return cut;
+  }
+
+  release() {
+    this.hold(null);
   }
 
   /** Undefined unless a cut is pinned. One that has expired stays pinned, so that no query reads newer rows unnoticed. */
   get id() {
-    return this.#pinned?.id;
+    return this.#pinned?.name ?? this.#pinned?.id;
   }
 
   /** Takes the cut of the answer on the screen, or null. */
@@ -33,7 +41,7 @@ export class Pin {
 
   async renew() {
     const cut = this.#pinned;
-    if (!cut || this.#expired) return;
+    if (!cut || cut.name || this.#expired) return;
     const index = Object.keys(cut.seq_no)[0].replaceAll('"', '""');
     await query({ query: `SELECT 1 FROM "${index}" LIMIT 0`, cut: cut.id }).catch(failure => {
       if (cut === this.#pinned) this.#expired = failure.sqlstate === '40001';
@@ -44,6 +52,7 @@ export class Pin {
   #show() {
     this.#button.hidden = !this.#pinned && !this.#offered;
     this.#button.ariaPressed = Boolean(this.#pinned);
-    this.#button.textContent = this.#pinned ? `Unpin cut ${this.#pinned.id}${this.#expired ? ', which has expired' : ''}` : `Pin cut ${this.#offered?.id}`;
+    this.#button.textContent = this.#pinned ? `Unpin cut ${this.id}${this.#expired ? ', which has expired' : ''}` : `Pin cut ${this.#offered?.name ?? this.#offered?.id}`;
+    byId('name').hidden = this.#button.hidden || this.#expired || Boolean((this.#pinned ?? this.#offered).name);
   }
 }
