@@ -247,6 +247,7 @@ public final class LuceneShardStore implements ShardStore {
         shards.forEach(LuceneShard::tick);
         large.findAmong(shards);
         workshop.cache().advance();
+        workshop.pinnedReads().tick(background::build);
         if (maintaining.compareAndSet(false, true)) {
             background.build(this::maintainCaches);
         }
@@ -255,7 +256,7 @@ public final class LuceneShardStore implements ShardStore {
     private void maintainCaches() {
         try {
             workshop.cache().tidy();
-            workshop.pinnedReads().maintain();
+
             workshop.numberings().maintain();
             projections.maintain();
             Set<UUID> speculated = workshop.cache().speculatedIndices();

@@ -3,6 +3,8 @@ package io.cutline.shard.store;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.shard.column.ColumnCache;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -17,14 +19,16 @@ final class PinnedReads {
 
     private final ColumnCache cache;
     private final AtomicInteger readers = new AtomicInteger();
+    private final AtomicBoolean maintaining = new AtomicBoolean();
     private volatile long usedAtTick;
+    private volatile boolean inUse;
 
     PinnedReads(ColumnCache others, MemoryPool pool) {
         cache = others.aside(pool.child(MemoryUse.SEGMENTS).part(others.budgetBytes() / SHARE));
     }
 
     ColumnCache cache() {
-        usedAtTick = cache.tick();
+        noteUse();
         return cache;
     }
 
@@ -33,24 +37,43 @@ final class PinnedReads {
     }
 
     void begin() {
+        noteUse();
         readers.incrementAndGet();
     }
 
     void end() {
-        usedAtTick = cache.tick();
+        noteUse();
         readers.decrementAndGet();
+    }
+
+    private void noteUse() {
+        usedAtTick = cache.tick();
+        inUse = true;
     }
 
     boolean areIdle() {
         return readers.get() == 0 && cache.tick() - usedAtTick >= TICKS_UNTIL_IDLE;
     }
 
-    /** About once a second, on one thread at a time. */
-    void maintain() {
-        cache.advance();
-        if (areIdle()) {
-            cache.dropUnusedSince(cache.tick());
+    /** About once a second. The work may wait for a column that is being built, so it is a task of its own. */
+    void tick(Executor background) {
+        if (inUse && maintaining.compareAndSet(false, true)) {
+            background.execute(this::maintain);
         }
-        cache.tidy();
+    }
+
+    private void maintain() {
+        try {
+            cache.advance();
+            inUse = false;
+            if (areIdle()) {
+                cache.dropUnusedSince(cache.tick());
+            } else {
+                inUse = true;
+            }
+            cache.tidy();
+        } finally {
+            maintaining.set(false);
+        }
     }
 }
