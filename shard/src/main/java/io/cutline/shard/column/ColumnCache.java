@@ -56,6 +56,10 @@ public final class ColumnCache {
     private final Set<CachedColumn> columns = ConcurrentHashMap.newKeySet();
     private final Map<FieldName, SharedField> fields = new ConcurrentHashMap<>();
     private final ReentrantLock trimming = new ReentrantLock();
+
+    /** Of the {@linkplain #aside second cache}: the first one's parts that have columns in it. */
+    final Set<PartColumns> hosts = ConcurrentHashMap.newKeySet();
+
     private final AtomicLong tick = new AtomicLong();
 
     /** Dictionaries grow a word at a time, and the pool is told in {@link #trimFrom}, under {@link #trimming}. */
@@ -85,6 +89,12 @@ public final class ColumnCache {
     /** A second cache for the same parts, with fields and dictionaries of its own, and nothing outside the heap. A node has one at most. */
     public ColumnCache aside(ChildPool itsHeap) {
         return new ColumnCache(itsHeap, MemoryPool.alone(MemoryUse.OFF_HEAP_COLUMNS, 0), parsing);
+    }
+
+    /** Leaves nothing of the second cache on the heap. */
+    public void empty() {
+        dropUnusedSince(tick());
+        hosts.forEach(PartColumns::dropAside);
     }
 
     /** For reading a column from a source, on any core. Its holder waits for nothing. */

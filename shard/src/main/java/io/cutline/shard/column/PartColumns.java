@@ -81,6 +81,7 @@ public final class PartColumns {
     /** The part has left the shard, so its columns leave the cache. */
     public synchronized void release() {
         released = true;
+        dropAside();
         adopted.forEach(PartColumns::release);
         Arrays.stream(bySlot).filter(Objects::nonNull).forEach(CachedColumn::release);
     }
@@ -88,9 +89,22 @@ public final class PartColumns {
     private synchronized PartColumns asideIn(ColumnCache other) {
         if (aside == null) {
             aside = new PartColumns(other, source);
-            adopt(aside);
+            if (released) {
+                aside.release();
+            } else {
+                other.hosts.add(this);
+            }
         }
         return aside;
+    }
+
+    /** Even a column that has been evicted keeps its field's dictionary alive. */
+    synchronized void dropAside() {
+        if (aside != null) {
+            aside.release();
+            aside.cache.hosts.remove(this);
+            aside = null;
+        }
     }
 
     private synchronized CachedColumn add(SharedField field) {

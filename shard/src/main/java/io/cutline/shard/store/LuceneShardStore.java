@@ -207,9 +207,8 @@ public final class LuceneShardStore implements ShardStore {
         return workshop.cache().bytes();
     }
 
-    /** What those of readers at pins take beside that. */
-    long pinnedCacheBytes() {
-        return workshop.pinnedReads().bytes();
+    PinnedReads pinnedReads() {
+        return workshop.pinnedReads();
     }
 
     /** The part of {@link #cachedBytes} which is dictionaries and their translations. */

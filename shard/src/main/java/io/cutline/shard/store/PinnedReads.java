@@ -67,7 +67,7 @@ final class PinnedReads {
             cache.advance();
             inUse = false;
             if (areIdle()) {
-                cache.dropUnusedSince(cache.tick());
+                cache.empty();
             } else {
                 inUse = true;
             }

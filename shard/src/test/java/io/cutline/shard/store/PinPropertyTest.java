@@ -191,7 +191,7 @@ class PinPropertyTest {
                     .containsExactlyInAnyOrderElementsOf(fixed.keySet());
             assertThat(report.total().versions()).isLessThanOrEqualTo(superseded.size());
             assertThat(copy.archivedBytes()).isEqualTo(report.total().bytes());
-            assertThat(copy.store.pinnedCacheBytes()).isZero();
+            assertThat(copy.store.pinnedReads().bytes()).isZero();
         }
     }
 

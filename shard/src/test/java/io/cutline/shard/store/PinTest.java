@@ -16,6 +16,7 @@ import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.Write.Pinning.Step;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -87,7 +88,7 @@ class PinTest {
     }
 
     @Test
-    void aReaderAtAPinHasNothingBuiltForOtherScans() throws IOException {
+    void aReaderAtAPinHasNothingBuiltForOtherScansAndLeavesNothingOnTheHeap() throws IOException {
         try (OneShard one = new OneShard(folder, ProjectionMode.ON)) {
             one.rows(new ScanSpec(List.of(Column.SEQ_NO), Expr.TRUE, List.of(), List.of(0)), -1);
             one.put(0, 20_000);
@@ -104,8 +105,20 @@ class PinTest {
             }
             one.settle(1);
             assertThat(rows).hasSize(2);
-            assertThat(one.store.pinnedCacheBytes()).isPositive();
+            assertThat(one.store.pinnedReads().bytes()).isPositive();
             assertThat(one.store.cachedBytes() + one.store.offHeapBytes()).isEqualTo(before);
+
+            var dictionary = new WeakReference<>(one.store
+                    .pinnedReads()
+                    .cache()
+                    .field(OneShard.INDEX, OneShard.COLUMNS.get(1))
+                    .dictionary());
+            for (int second = 0; second <= PinnedReads.TICKS_UNTIL_IDLE; second++) {
+                one.settle(1);
+            }
+            assertThat(one.store.pinnedReads().bytes()).isZero();
+            System.gc();
+            assertThat(dictionary.get()).isNull();
         }
     }
 
