@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -49,6 +51,12 @@ final class IndexJoinTask extends NumbersTask {
 
     @Override
     Outcome read(List<Readers.Position> shards) {
+        if (fragment.isRestoring() && !request.mayDecline()) {
+            // No other replica has the index either, and it is read from its files sooner than the join would go by its
+            // keys.
+            CpuScheduler.await(new CompletableFuture<>().completeOnTimeout(null, 200, TimeUnit.MILLISECONDS));
+            return new Outcome(rows, List.of(), 0, shards, List.of(), 0);
+        }
         int places = driver.size();
         List<Readers.Position> rest = shards;
         while (!rest.isEmpty()) {

@@ -263,4 +263,8 @@ final class OpenFragment {
     boolean isWarming() {
         return store.joinIndices().readiness().isWarming(fragment.target().index());
     }
+
+    boolean isRestoring() {
+        return isWarming() && !store.joinIndices().areSavedOnesReady();
+    }
 }

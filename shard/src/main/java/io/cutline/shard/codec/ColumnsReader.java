@@ -1,5 +1,6 @@
 package io.cutline.shard.codec;
 
+import com.google.common.primitives.Longs;
 import io.cutline.core.memory.ChildPool;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
@@ -23,7 +25,7 @@ import org.apache.lucene.util.IOUtils;
 /** A segment's columns, as {@link ColumnsWriter} left them. One whose entries are an unbroken stretch may be read in any order. */
 public final class ColumnsReader extends DocValuesProducer {
     private final IndexInput file;
-    private final Map<String, StoredColumn> columns = new HashMap<>();
+    private final Map<String, ColumnValues> columns = new HashMap<>();
     private final List<CodeTables.Stored> tables = new ArrayList<>();
     private IdColumn ids;
 
@@ -51,16 +53,41 @@ public final class ColumnsReader extends DocValuesProducer {
             DocValuesType kind = field.getDocValuesType();
             Numbers numbers = kind == DocValuesType.BINARY ? null : new Numbers(file, in);
             int keywords = kind == DocValuesType.SORTED ? in.readVInt() : 0;
-            Texts texts = kind == DocValuesType.NUMERIC ? null : readTexts(field, state.segmentInfo.maxDoc(), in);
+            Texts texts = kind == DocValuesType.NUMERIC ? null : readTexts(field, state.segmentInfo, in);
             Presence presence = Presence.read(file, in);
-            columns.put(field.name, new StoredColumn(numbers, keywords, texts, presence));
+            columns.put(field.name, stored(numbers, keywords, texts, presence));
             heapBytes += (long) Integer.BYTES * presence.count() / NumberBlock.SIZE;
         }
     }
 
-    private Texts readTexts(FieldInfo field, int entries, IndexInput in) throws IOException {
+    /** Either list is null if the column has no use for it. */
+    private static ColumnValues stored(Numbers numbers, int keywords, Texts texts, Presence presence) {
+        return new ColumnValues() {
+            @Override
+            Walk walk() throws IOException {
+                return presence.new Walk();
+            }
+
+            @Override
+            Longs numbers() {
+                return numbers.new Cursor();
+            }
+
+            @Override
+            Texts.Reader texts() {
+                return texts.reader();
+            }
+
+            @Override
+            int keywords() {
+                return keywords;
+            }
+        };
+    }
+
+    private Texts readTexts(FieldInfo field, SegmentInfo segment, IndexInput in) throws IOException {
         if (field.name.equals(SegmentCodec.IDS)) {
-            ids = new IdColumn(entries, file, in, tables);
+            ids = new IdColumn(segment, file, in, tables);
             return ids.ids();
         }
         CodedTexts texts = new CodedTexts(file, in, tables);

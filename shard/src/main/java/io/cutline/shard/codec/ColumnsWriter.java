@@ -6,6 +6,7 @@ import org.apache.lucene.codecs.DocValuesConsumer;
 import org.apache.lucene.codecs.DocValuesProducer;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentWriteState;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -16,6 +17,7 @@ import org.apache.lucene.util.IOUtils;
 
 /** Writes a segment's one file of columns: their values, a directory of them, and where that starts. */
 final class ColumnsWriter extends DocValuesConsumer {
+    private final SegmentInfo segment;
     private final IndexOutput file;
     private final ByteBuffersDataOutput directory = new ByteBuffersDataOutput();
 
@@ -27,7 +29,8 @@ final class ColumnsWriter extends DocValuesConsumer {
     }
 
     ColumnsWriter(SegmentWriteState state) throws IOException {
-        present = new FixedBitSet(state.segmentInfo.maxDoc());
+        segment = state.segmentInfo;
+        present = new FixedBitSet(segment.maxDoc());
         file = state.directory.createOutput(SegmentCodec.fileOf(state.segmentInfo), state.context);
         try {
             CodecUtil.writeIndexHeader(file, SegmentCodec.NAME, 0, state.segmentInfo.getId(), "");
@@ -59,7 +62,7 @@ final class ColumnsWriter extends DocValuesConsumer {
     public void addBinaryField(FieldInfo field, DocValuesProducer from) throws IOException {
         directory.writeVInt(field.number);
         if (field.name.equals(SegmentCodec.IDS)) {
-            IdColumn.write(present.length(), () -> from.getBinary(field), file, directory);
+            IdColumn.write(segment, () -> from.getBinary(field), file, directory);
             present.set(0, present.length());
         } else {
             var grains = field.name.equals(SegmentCodec.SHAPES) ? Grain.OF_SHAPES : Grain.OF_TEXTS;

@@ -2,8 +2,10 @@ package io.cutline.shard.codec;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Base64;
 import java.util.List;
 import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -11,6 +13,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IOSupplier;
 
 /**
@@ -26,6 +29,11 @@ final class IdColumn {
     private static final int PER_FILTER_WORD = 8;
 
     private static final SecureRandom SECRETS = new SecureRandom();
+
+    private static final String GREATEST = "greatest_id";
+
+    /** Where ids are counted up, no new one need be looked for. Null if it is not known. */
+    private final BytesRef greatest;
 
     private final Hash hash;
     private final long[] filter;
@@ -57,7 +65,11 @@ final class IdColumn {
         }
     }
 
-    IdColumn(int entries, IndexInput file, DataInput directory, List<CodeTables.Stored> tables) throws IOException {
+    IdColumn(SegmentInfo segment, IndexInput file, DataInput directory, List<CodeTables.Stored> tables)
+            throws IOException {
+        int entries = segment.maxDoc();
+        String known = segment.getAttribute(GREATEST);
+        greatest = known == null ? null : new BytesRef(Base64.getDecoder().decode(known));
         hash = new Hash(directory.readLong(), directory.readLong());
         filter = new long[Math.ceilDiv(entries, PER_FILTER_WORD)];
         directory.readLongs(filter, 0, filter.length);
@@ -68,8 +80,10 @@ final class IdColumn {
     }
 
     /** @param values has one for every entry */
-    static void write(int entries, IOSupplier<BinaryDocValues> values, IndexOutput file, DataOutput directory)
+    static void write(SegmentInfo segment, IOSupplier<BinaryDocValues> values, IndexOutput file, DataOutput directory)
             throws IOException {
+        int entries = segment.maxDoc();
+        BytesRefBuilder greatest = new BytesRefBuilder();
         Hash hash = new Hash(SECRETS.nextLong(), SECRETS.nextLong());
         long[] filter = new long[Math.ceilDiv(entries, PER_FILTER_WORD)];
         int[] hashes = new int[entries];
@@ -84,7 +98,11 @@ final class IdColumn {
             hashes[entry] = upper(bits);
             filter[placeOf(hashes[entry], filter.length)] |= filterBits(bits);
             pattern.add(id);
+            if (isAbove(id, greatest.get())) {
+                greatest.copyBytes(id);
+            }
         }
+        segment.putAttribute(GREATEST, Base64.getEncoder().encodeToString(greatest.toBytesRef().bytes));
         directory.writeLong(hash.left);
         directory.writeLong(hash.right);
         for (long word : filter) {
@@ -134,6 +152,11 @@ final class IdColumn {
         writer.finish(start, directory);
     }
 
+    /** In the order that numbers have when they are spelled out. */
+    private static boolean isAbove(BytesRef id, BytesRef other) {
+        return id.length > other.length || (id.length == other.length && id.compareTo(other) > 0);
+    }
+
     private static int upper(long hash) {
         return (int) (hash >>> Integer.SIZE);
     }
@@ -161,6 +184,9 @@ final class IdColumn {
 
         @Override
         public int last(BytesRef id) throws IOException {
+            if (greatest != null && isAbove(id, greatest)) {
+                return NONE;
+            }
             long bits = hash.of(id);
             if ((filterBits(bits) & ~filter[placeOf(upper(bits), filter.length)]) != 0) {
                 return NONE;

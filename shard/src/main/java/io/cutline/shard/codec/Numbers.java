@@ -30,7 +30,7 @@ final class Numbers {
     }
 
     /** Reads in any order, and quickest in sequence. For one thread. */
-    final class Cursor {
+    final class Cursor implements ColumnValues.Longs {
         /** After so many reads of one block, the next is unpacked whole. */
         private static final int READS_OF_A_SCAN = NumberBlock.SIZE / 4;
 
@@ -42,7 +42,8 @@ final class Numbers {
         private long[] unpacked;
         private int unpackedNumber = -1;
 
-        long get(int index) throws IOException {
+        @Override
+        public long get(int index) throws IOException {
             int place = index & (NumberBlock.SIZE - 1);
             int number = index >>> NumberBlock.SHIFT;
             return number == unpackedNumber ? unpacked[place] : getPacked(number, place);

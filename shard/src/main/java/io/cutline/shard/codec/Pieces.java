@@ -4,6 +4,7 @@ import io.cutline.core.expr.value.SeededHash;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
 
 /** Different pieces of one sample, numbered from 0, with how often each was met. */
 final class Pieces {
@@ -14,7 +15,7 @@ final class Pieces {
 
     private static final int FIRST_SLOTS = 16;
 
-    private final byte[] sample;
+    private byte[] sample;
     private int[] starts = {};
     private int[] lengths = {};
     private int[] uses = {};
@@ -66,6 +67,29 @@ final class Pieces {
         if (2 * size > keys.length) {
             grow();
         }
+    }
+
+    /** The number of a text, which joins the sample if it is new. Only where the sample began empty. */
+    int intern(BytesRef text) {
+        int piece = find(text.bytes, text.offset, text.offset + text.length);
+        if (piece != NONE) {
+            return piece;
+        }
+        int from = size == 0 ? 0 : starts[size - 1] + lengths[size - 1];
+        if (from + text.length > sample.length) {
+            sample = Arrays.copyOf(sample, from + from / 2 + text.length);
+        }
+        System.arraycopy(text.bytes, text.offset, sample, from, text.length);
+        add(from, from + text.length, 1);
+        return size - 1;
+    }
+
+    /** It shares the sample's memory. */
+    BytesRef get(int piece, BytesRef into) {
+        into.bytes = sample;
+        into.offset = starts[piece];
+        into.length = lengths[piece];
+        return into;
     }
 
     /** The number of the piece that equals a stretch of any text, or {@link #NONE}. */

@@ -35,8 +35,8 @@ record Presence(IndexInput file, int count, int first, long start, long length, 
         return new Presence(file, in.readVInt(), in.readVInt(), in.readVLong(), in.readVLong(), in.readVInt());
     }
 
-    /** Moves as Lucene's iterators do. In a stretch it may also go back. */
-    final class Walk {
+    /** In a stretch it may also go back. */
+    final class Walk implements ColumnValues.Walk {
         /** Null for a stretch. */
         private final IndexedDISI set;
 
@@ -48,25 +48,29 @@ record Presence(IndexInput file, int count, int first, long start, long length, 
                     : new IndexedDISI(file, start, length, jumps, IndexedDISI.DEFAULT_DENSE_RANK_POWER, count);
         }
 
-        int entry() {
+        @Override
+        public int entry() {
             return entry;
         }
 
-        /** How many values come before this entry's. */
-        int index() {
+        @Override
+        public int index() {
             return set == null ? entry - first : set.index();
         }
 
-        int size() {
+        @Override
+        public int size() {
             return count;
         }
 
-        boolean advanceExact(int target) throws IOException {
+        @Override
+        public boolean advanceExact(int target) throws IOException {
             entry = target;
             return set == null ? target >= first && target - first < count : set.advanceExact(target);
         }
 
-        int advance(int target) throws IOException {
+        @Override
+        public int advance(int target) throws IOException {
             if (set != null) {
                 entry = set.advance(target);
             } else {

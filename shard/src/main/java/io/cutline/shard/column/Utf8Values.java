@@ -46,7 +46,7 @@ final class Utf8Values {
             page = Arrays.copyOf(page, 2 * end);
         }
         System.arraycopy(value.bytes, value.offset, page, start, value.length);
-        if (page != old) {
+        if (old == null || page.length != old.length || (code & LAST_IN_PAGE) == LAST_IN_PAGE) {
             // A reader that finds a new copy of the page must find the earlier values in it.
             PAGE.setRelease(pages, number, page);
         }

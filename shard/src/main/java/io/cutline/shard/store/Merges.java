@@ -46,6 +46,7 @@ final class Merges extends FilterMergePolicy {
     private static final Duration LOADING = Duration.ofSeconds(30);
 
     private static final int ROWS_OF_LOAD = 1 << 14;
+    private static final ScopedValue<Boolean> ADDING = ScopedValue.newInstance();
 
     /**
      * @param needed the entries to keep
@@ -76,6 +77,15 @@ final class Merges extends FilterMergePolicy {
         garbagePercent = MergePlan.garbagePercent(shard);
     }
 
+    /** Lucene asks for merges whenever it has been given a whole segment. */
+    static void withoutMerging(ScopedValue.CallableOp<Long, IOException> adding) throws IOException {
+        ScopedValue.where(ADDING, true).call(adding);
+    }
+
+    private static boolean isAskedFor(MergeTrigger trigger) {
+        return trigger == MergeTrigger.EXPLICIT && !ADDING.isBound();
+    }
+
     void noteFlush(int rows) {
         if (rows >= ROWS_OF_LOAD) {
             loadingUntilNanos = nanoTime.getAsLong() + LOADING.toNanos();
@@ -93,7 +103,7 @@ final class Merges extends FilterMergePolicy {
 
     @Override
     public MergeSpecification findMerges(MergeTrigger trigger, SegmentInfos infos, MergeContext context) {
-        if (trigger != MergeTrigger.EXPLICIT) {
+        if (!isAskedFor(trigger)) {
             return null;
         }
         Map<String, Served> known = served;
@@ -226,10 +236,10 @@ final class Merges extends FilterMergePolicy {
 
         @Override
         public void merge(MergeSource source, MergeTrigger trigger) throws IOException {
-            OneMerge merge = trigger == MergeTrigger.EXPLICIT ? source.getNextMerge() : null;
+            OneMerge merge = isAskedFor(trigger) || trigger == MergeTrigger.ADD_INDEXES ? source.getNextMerge() : null;
             if (merge != null) {
                 source.merge(merge);
-                finished.incrementAndGet();
+                finished.addAndGet(isAskedFor(trigger) ? 1 : 0);
             }
         }
 

@@ -7,6 +7,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.codec.CodeTables;
 import io.cutline.shard.codec.ColumnsReader;
+import io.cutline.shard.codec.Draft;
 import io.cutline.shard.codec.SegmentCodec;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.WarmSet;
@@ -20,6 +21,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +33,7 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexCommit;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.KeepOnlyLastCommitDeletionPolicy;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -170,7 +173,12 @@ final class SegmentWriter implements Closeable {
     private void write(Memtable memtable, long floorSeqNo) throws IOException {
         Crowding crowding = new Crowding(limits.wordBytes());
         boolean columns = fieldMemory.hasRoomFor(memtable);
-        for (var entries = memtable.toLucene(crowding, columns, floorSeqNo); entries.hasNext(); ) {
+        var entries = memtable.toLucene(crowding, columns, floorSeqNo);
+        // A draft keeps every use of a word, of which a wide document may have millions.
+        while (entries.hasNext() && !memtable.hasWideDocument()) {
+            writeDraft(entries, crowding);
+        }
+        while (entries.hasNext()) {
             Deferrable.giveWay(() -> false);
             writer.addDocument(entries.next());
             if (crowding.endsSegment()) {
@@ -179,6 +187,17 @@ final class SegmentWriter implements Closeable {
             }
         }
         writer.flush();
+    }
+
+    /** One segment, of as many of the entries as fit. */
+    private void writeDraft(Iterator<List<IndexableField>> entries, Crowding crowding) throws IOException {
+        Draft draft = new Draft(Words.ANALYZER, SegmentLayout.ORDER);
+        do {
+            Deferrable.giveWay(() -> false);
+            draft.add(entries.next());
+        } while (entries.hasNext() && !crowding.endsSegment() && draft.heapBytes() < limits.bufferBytes());
+        crowding.clear();
+        Merges.withoutMerging(() -> writer.addIndexes(draft.finish()));
     }
 
     /** Opens the index as it now is. */

@@ -46,6 +46,11 @@ public final class SeededHash {
         for (; at + Long.BYTES <= to; at += Long.BYTES) {
             hash = fold(hash, (long) BitUtil.VH_LE_LONG.get(bytes, at));
         }
+        if (to >= Long.BYTES) {
+            // One load in place of the loop below, whose length cannot be foreseen.
+            long last = (long) BitUtil.VH_BE_LONG.get(bytes, to - Long.BYTES);
+            return Values.mix(fold(hash, last & ~(-1L << (Byte.SIZE * (to - at)))));
+        }
         long rest = 0;
         for (; at < to; at++) {
             rest = rest << Byte.SIZE | Byte.toUnsignedLong(bytes[at]);

@@ -6,19 +6,42 @@ import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.util.BytesRef;
 
-/**
- * One column, as each of Lucene's three kinds of iterator, which have no base that they could share.
- *
- * @param numbers its values, or the ordinals of its keywords. Null for texts
- * @param texts its values, or its different keywords. Null for numbers
- */
-record StoredColumn(Numbers numbers, int keywords, Texts texts, Presence presence) {
+/** One column, as each of Lucene's three kinds of iterator, which have no base that they could share. */
+abstract class ColumnValues {
+    /** Goes through the entries that have a value, as Lucene's iterators do. */
+    interface Walk {
+        int entry();
+
+        /** How many values come before this entry's. */
+        int index();
+
+        int size();
+
+        boolean advanceExact(int target) throws IOException;
+
+        int advance(int target) throws IOException;
+    }
+
+    interface Longs {
+        long get(int index) throws IOException;
+    }
+
+    abstract Walk walk() throws IOException;
+
+    /** Its values, or the ordinals of its keywords. */
+    abstract Longs numbers();
+
+    /** Its values, or its different keywords. */
+    abstract Texts.Reader texts();
+
+    abstract int keywords();
+
     final class AsNumbers extends NumericDocValues {
-        private final Presence.Walk walk;
-        private final Numbers.Cursor values = numbers.new Cursor();
+        private final Walk walk;
+        private final Longs values = numbers();
 
         AsNumbers() throws IOException {
-            walk = presence.new Walk();
+            walk = walk();
         }
 
         @Override
@@ -53,11 +76,11 @@ record StoredColumn(Numbers numbers, int keywords, Texts texts, Presence presenc
     }
 
     final class AsTexts extends BinaryDocValues {
-        private final Presence.Walk walk;
-        private final Texts.Reader values = texts.reader();
+        private final Walk walk;
+        private final Texts.Reader values = texts();
 
         AsTexts() throws IOException {
-            walk = presence.new Walk();
+            walk = walk();
         }
 
         @Override
@@ -92,12 +115,12 @@ record StoredColumn(Numbers numbers, int keywords, Texts texts, Presence presenc
     }
 
     final class AsKeywords extends SortedDocValues {
-        private final Presence.Walk walk;
-        private final Numbers.Cursor ordinals = numbers.new Cursor();
-        private final Texts.Reader spellings = texts.reader();
+        private final Walk walk;
+        private final Longs ordinals = numbers();
+        private final Texts.Reader spellings = texts();
 
         AsKeywords() throws IOException {
-            walk = presence.new Walk();
+            walk = walk();
         }
 
         @Override
@@ -112,7 +135,7 @@ record StoredColumn(Numbers numbers, int keywords, Texts texts, Presence presenc
 
         @Override
         public int getValueCount() {
-            return keywords;
+            return keywords();
         }
 
         @Override

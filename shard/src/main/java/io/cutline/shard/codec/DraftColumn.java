@@ -1,0 +1,171 @@
+package io.cutline.shard.codec;
+
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefArray;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.BytesRefComparator;
+import org.apache.lucene.util.Counter;
+import org.apache.lucene.util.StringSorter;
+
+/** The values of one field of a {@link Draft}, each with its entry. They are all numbers, all texts, or all keywords or words. */
+final class DraftColumn {
+
+    private final Pieces distinct = new Pieces(new byte[Long.BYTES]);
+    private int[] entries = {};
+    private long[] numbers = {};
+
+    /** The number of each value among the distinct ones, which becomes its ordinal when those are sorted. */
+    private int[] ordinals = {};
+
+    /** Null until there is one. */
+    private BytesRefArray texts;
+
+    private int[] sorted;
+    private int size;
+
+    void addNumber(int entry, long number) {
+        int at = add(entry);
+        numbers = numbers.length > at ? numbers : Arrays.copyOf(numbers, entries.length);
+        numbers[at] = number;
+    }
+
+    void addText(int entry, BytesRef text) {
+        add(entry);
+        texts = texts == null ? new BytesRefArray(Counter.newCounter()) : texts;
+        texts.append(text);
+    }
+
+    /** Says whether it is the first of its spelling. */
+    boolean addKeyword(int entry, BytesRef keyword) {
+        int known = distinct.size();
+        int at = add(entry);
+        ordinals = ordinals.length > at ? ordinals : Arrays.copyOf(ordinals, entries.length);
+        ordinals[at] = distinct.intern(keyword);
+        return ordinals[at] == known;
+    }
+
+    private int add(int entry) {
+        entries = entries.length > size ? entries : Arrays.copyOf(entries, 2 * size + 8);
+        entries[size] = entry;
+        return size++;
+    }
+
+    /** Once all have been added. */
+    void sortKeywords() {
+        sorted = IntStream.range(0, distinct.size()).toArray();
+        new StringSorter(BytesRefComparator.NATURAL) {
+            @Override
+            protected void get(BytesRefBuilder spare, BytesRef into, int place) {
+                distinct.get(sorted[place], into);
+            }
+
+            @Override
+            protected void swap(int one, int other) {
+                int piece = sorted[one];
+                sorted[one] = sorted[other];
+                sorted[other] = piece;
+            }
+        }.sort(0, sorted.length);
+        int[] ranks = new int[sorted.length];
+        for (int rank = 0; rank < sorted.length; rank++) {
+            ranks[sorted[rank]] = rank;
+        }
+        for (int at = 0; at < size && sorted.length > 0; at++) {
+            ordinals[at] = ranks[ordinals[at]];
+        }
+    }
+
+    int size() {
+        return size;
+    }
+
+    int entry(int at) {
+        return entries[at];
+    }
+
+    int ordinal(int at) {
+        return ordinals[at];
+    }
+
+    int keywords() {
+        return sorted.length;
+    }
+
+    BytesRef keyword(int ordinal, BytesRef into) {
+        return distinct.get(sorted[ordinal], into);
+    }
+
+    /** No entry has two values. */
+    ColumnValues values() {
+        return new ColumnValues() {
+            @Override
+            Walk walk() {
+                return new ListedWalk(entries, size);
+            }
+
+            @Override
+            Longs numbers() {
+                return at -> sorted.length > 0 ? ordinals[at] : numbers[at];
+            }
+
+            @Override
+            Texts.Reader texts() {
+                BytesRefBuilder spare = new BytesRefBuilder();
+                BytesRef shared = new BytesRef();
+                return at -> sorted.length > 0 ? keyword(at, shared) : texts.get(spare, at);
+            }
+
+            @Override
+            int keywords() {
+                return sorted.length;
+            }
+        };
+    }
+
+    private static final class ListedWalk implements ColumnValues.Walk {
+        private final int[] entries;
+        private final int size;
+        private int entry = -1;
+        private int index;
+
+        ListedWalk(int[] entries, int size) {
+            this.entries = entries;
+            this.size = size;
+        }
+
+        @Override
+        public int entry() {
+            return entry;
+        }
+
+        @Override
+        public int index() {
+            return index;
+        }
+
+        @Override
+        public int size() {
+            return size;
+        }
+
+        @Override
+        public boolean advanceExact(int target) {
+            boolean found = advance(target) == target;
+            entry = target;
+            return found;
+        }
+
+        @Override
+        public int advance(int target) {
+            while (index < size && entries[index] < target) {
+                index++;
+            }
+            entry = index < size ? entries[index] : DocIdSetIterator.NO_MORE_DOCS;
+            return entry;
+        }
+    }
+}
