@@ -8,7 +8,8 @@
 #   load           on the client: founds the cluster, makes the indices and fills them
 #   faults N TIME  on the N-th server: waits for its faults in the run that begins at TIME, in seconds since 1970
 #   bench TIME     on the client: that run, and then the checks
-#   collect        on a server: leaves its CPU, its faults and the notable lines of its log in $results, for report.py
+#   collect        on a server: leaves its CPU, its faults, its looks and the notable lines of its log in $results, for report.py
+#   stop           on a server: ends its node
 #   rehearse       all of those on one machine, and the report. The hosts are loopback addresses, and cores_each must be set
 #
 # Or, for data that one client could neither load nor check, the whole of a run without faults (full-size.sh):
@@ -34,6 +35,7 @@ healthy=60           # timed seconds before the first fault
 faults=()            # in turn, of kill, pause, assembler, zone, outage (a whole zone), and return, which starts the killed again
 turn=45 pause=20     # seconds from one fault to the next, and of a pause
 zone_victims=10
+looks=()             # seconds into the run at which each server saves its metrics. A look shows in the p99, so have them in the warm-up
 cores_each=0         # in a rehearsal, each server gets so many cores, from this one on, and the client gets the rest
 first_core=0
 transport_port=9440 http_port=9240 sql_port=5440
@@ -108,8 +110,19 @@ is_victim() {
   esac
 }
 
+# look N TIME. The zones take turns, so that no two replicas of a group are held up at once.
+look() {
+  local after
+  for after in "${looks[@]}"; do
+    sleep_until $(($2 + after + $1 % zones))
+    echo "look $after $EPOCHREALTIME"
+    curl -s -m 8 "http://${hosts[$1]}:$http_port/metrics" | grep -Ev '^#|_bucket|[{,](group|shard|peer)=| 0(\.0)?$' || true
+  done >> "$work/metrics"
+}
+
 suffer_faults() {
   local number=$1 at=$(($2 + warmup + healthy)) fault killed=
+  look "$@" &
   for fault in "${faults[@]}"; do
     if [ "$fault" = assembler ]; then sleep_until $((at - 10)); fi
     if [ "$fault" = return ] && [ -n "$killed" ]; then
@@ -176,10 +189,11 @@ start() {
 }
 
 collect() {
-  touch "$work/faults"
+  touch "$work/faults" "$work/metrics"
   cp "$work/cpu" "$work/faults" "$results"
   grep -m 1 'model name' /proc/cpuinfo | cut -d : -f 2 > "$results/processor"
-  grep -v ' is up$' "$work/node.log" | cut -c 1-240 | tail -n 100 > "$results/log"
+  gzip < "$work/metrics" > "$results/metrics.gz"
+  grep -v ' is up$' "$work/node.log" | cut -c 1-240 | tail -n 4000 | gzip > "$results/log.gz"
 }
 
 timed_run() {
@@ -229,6 +243,7 @@ case $1 in
   faults) suffer_faults "$2" "$3" ;;
   bench) timed_run "$2" ;;
   collect) collect ;;
+  stop) stop_node ;;
   rehearse) rehearse ;;
   serve) serve "$2" ;;
   drive) drive "${@:2}" ;;

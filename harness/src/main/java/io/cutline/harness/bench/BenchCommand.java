@@ -58,7 +58,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--order-shards",
             paramLabel = "N",
-            description = "How many of its shards of orders full has (default: all 480).")
+            description = "How many of its shards of orders full or standard has (default: all 480).")
     Optional<Integer> orderShards;
 
     @Option(
@@ -149,7 +149,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         validate();
-        orderShards.ifPresent(shards -> profile = Profile.full(shards));
+        orderShards.ifPresent(shards -> profile = profile.withOrderShards(shards));
         try (Target target = cluster.open(profile, fault.cutsLinks());
                 var router = new Router(target.nodes())) {
             generatorCores.ifPresent(Processes::pinSelf);
@@ -184,8 +184,10 @@ public final class BenchCommand implements Callable<Integer> {
     private void validate() {
         require(
                 orderShards.stream()
-                        .allMatch(shards -> profile.isFull() && shards > 0 && shards <= profile.orderShards()),
-                "--order-shards is for the profile full, and from 1 to 480");
+                        .allMatch(shards -> (profile.isFull() || profile.equals(Profile.STANDARD))
+                                && shards > 0
+                                && shards <= profile.orderShards()),
+                "--order-shards is for the profiles full and standard, and from 1 to 480");
         require(
                 traffic.seconds > 0 && traffic.warmUpSeconds >= 0,
                 "--duration must be positive, and --warmup not negative");

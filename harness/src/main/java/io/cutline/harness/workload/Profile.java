@@ -27,11 +27,30 @@ public record Profile(
         return new Profile("full", 8_333_333L * orderShards, orderShards, 60_000_000, 64, 20_000_000, 8);
     }
 
+    /** So many of the shards of orders, each as large as before, with all the suppliers and buyers. */
+    public Profile withOrderShards(int shards) {
+        if (isFull()) {
+            return full(shards);
+        }
+        if (shards < 1 || shards > orderShards) {
+            throw new IllegalArgumentException("expected 1 to " + orderShards + " shards of orders, not " + shards);
+        }
+        return new Profile(
+                name + "/" + shards,
+                orders * shards / orderShards,
+                shards,
+                suppliers,
+                supplierShards,
+                buyers,
+                buyerShards);
+    }
+
     /** Reads what {@link #toString} gives. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static Profile parse(String text) {
-        if (text.startsWith("full/")) {
-            return full(Integer.parseInt(text.substring(text.indexOf('/') + 1)));
+        int slash = text.indexOf('/');
+        if (slash >= 0) {
+            return parse(text.substring(0, slash)).withOrderShards(Integer.parseInt(text.substring(slash + 1)));
         }
         return Stream.of(SMALL, STANDARD, LARGE, EXPLOSION, SLICE, FULL)
                 .filter(profile -> profile.name.equalsIgnoreCase(text))
