@@ -26,6 +26,9 @@ final class LeaderCache {
     /** A bulk may poll hundreds of groups at once, and polling them again before any has answered would only slow that. */
     private static final long UNANSWERED_GAP_NANOS = Duration.ofMillis(400).toNanos();
 
+    private static final int ROUND_TRIPS_APART = 3;
+    private static final long MOST_GAP_NANOS = Duration.ofMillis(1200).toNanos();
+
     /** Less than it takes to elect another leader. */
     private static final long QUIET_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -39,7 +42,7 @@ final class LeaderCache {
     private final Scheduler scheduler;
     private final PeerHealth health;
     private final Map<UUID, Leader> known = new HashMap<>();
-    private final Map<UUID, Long> nextPollNanos = new HashMap<>();
+    private final Map<UUID, Map<String, Polls>> polls = new HashMap<>();
 
     private final Checks ofQuietLeaders = new Checks(Duration.ofMillis(20));
     private final Checks ofAnsweringLeaders = new Checks(OVERLOADED_GAP);
@@ -114,28 +117,54 @@ final class LeaderCache {
     /** Asks every replica whether it leads, unless that was done a moment ago. */
     void poll(GroupInfo group) {
         // A node's first bulk polls hundreds of groups, and nearly all are led as planned.
-        boolean guess = timings().areSparing() && !nextPollNanos.containsKey(group.id());
+        boolean guess = timings().areSparing() && !polls.containsKey(group.id());
         poll(group, node -> !guess || node.equals(group.target().getFirst()));
     }
 
     private void poll(GroupInfo group, Predicate<String> worthAsking) {
-        long now = scheduler.nanoTime();
-        if (now - nextPollNanos.getOrDefault(group.id(), now) < 0) {
-            return;
+        Map<String, Polls> byNode = polls.computeIfAbsent(group.id(), _ -> new HashMap<>());
+        group.voterHosts().stream()
+                .filter(worthAsking)
+                .forEach(node -> byNode.computeIfAbsent(node, _ -> new Polls(group.id(), node))
+                        .sendIfDue());
+    }
+
+    /** Those of one replica. One that is short of CPU has an election to hold, so the later it answers, the less often it is asked. */
+    private final class Polls {
+        private final UUID group;
+        private final String node;
+        private long sentNanos = scheduler.nanoTime();
+        private long gapNanos;
+
+        Polls(UUID group, String node) {
+            this.group = group;
+            this.node = node;
         }
-        nextPollNanos.put(group.id(), now + UNANSWERED_GAP_NANOS);
-        for (String node : group.voterHosts().stream().filter(worthAsking).toList()) {
-            relays.call(node, GroupCalls.STATUS, group.id(), POLL_TIMEOUT)
-                    .thenAcceptAsync(
-                            reply -> {
-                                nextPollNanos.put(
-                                        group.id(),
-                                        now + (timings().areSparing() ? UNANSWERED_GAP_NANOS : POLL_GAP_NANOS));
+
+        void sendIfDue() {
+            long now = scheduler.nanoTime();
+            if (now - sentNanos < gapNanos) {
+                return;
+            }
+
+            sentNanos = now;
+            gapNanos = Math.max(gapNanos, UNANSWERED_GAP_NANOS);
+            relays.call(node, GroupCalls.STATUS, group, POLL_TIMEOUT)
+                    .whenCompleteAsync(
+                            (reply, failure) -> {
+                                // A failure may be a relay's, which the next poll goes round.
+                                gapNanos =
+                                        failure == null ? gapAfter(scheduler.nanoTime() - now) : UNANSWERED_GAP_NANOS;
                                 if (reply instanceof GroupCalls.Leading.Yes(long term, long appliedIndex)) {
-                                    heard(group.id(), new Leader(node, term, appliedIndex));
+                                    heard(group, new Leader(node, term, appliedIndex));
                                 }
                             },
                             scheduler);
+        }
+
+        private long gapAfter(long roundTripNanos) {
+            long leastNanos = timings().areSparing() ? UNANSWERED_GAP_NANOS : POLL_GAP_NANOS;
+            return Math.clamp(ROUND_TRIPS_APART * roundTripNanos, leastNanos, MOST_GAP_NANOS);
         }
     }
 }

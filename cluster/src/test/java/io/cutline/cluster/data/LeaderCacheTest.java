@@ -84,6 +84,23 @@ class LeaderCacheTest {
         assertThat(writesByNode).containsEntry("b", GROUPS);
     }
 
+    /** Replicas that are short of CPU lose their leaders, and must have some left to elect others. */
+    @Test
+    void replicasThatAnswerLateAreAskedLessOften() {
+        elect("nobody");
+        sim.node("a").orElseThrow().crash();
+        MEMBERS.forEach(node -> sim.network().slowDown(node, Duration.ofMillis(300)));
+        sim.run(Duration.ofSeconds(6));
+
+        assertThat(sim.takeCallCounts().get(GroupCalls.STATUS.name())).isLessThan(GROUPS * 6 * 5);
+
+        sim.network().heal();
+        elect("b");
+        sim.run(Duration.ofSeconds(2));
+
+        assertThat(writesByNode).containsEntry("b", GROUPS);
+    }
+
     @Test
     void theSuccessorOfASilentLeaderIsFoundPromptly() {
         sim.node("a").orElseThrow().pause();

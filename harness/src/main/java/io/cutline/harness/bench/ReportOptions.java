@@ -58,11 +58,12 @@ final class ReportOptions {
 
     /** Checks the answers, writes and prints the report, and gives the exit code. */
     int conclude(Recording run, List<Answer> answers, Totals totals, Records records) throws IOException, SQLException {
-        Report report = Report.of(run, check(run, answers, totals, records));
-        report.write(json);
+        // First, since the check may take minutes.
         if (samples.isPresent()) {
             SampleFile.write(run, samples.get());
         }
+        Report report = Report.of(run, check(run, answers, totals, records));
+        report.write(json);
         new ReportPrinter(System.out).print(report);
         return report.verdict().wrong().isEmpty() ? 0 : VOID;
     }

@@ -22,8 +22,11 @@ import java.util.stream.Stream;
  * only for a caller that gets no reply otherwise. Callers share their probes. Thread-safe.
  */
 public final class SecondClock implements OtherClocks {
-    /** While callers wait, more peers are asked this often. So a peer that turns slow or dies costs about this much, once. */
-    private static final Duration WIDEN_EVERY = Duration.ofMillis(5);
+    /** When callers have waited this long, more peers are asked. So a peer that turns slow or dies costs about this much, once. */
+    private static final Duration WIDEN_AFTER = Duration.ofMillis(5);
+
+    /** And again whenever the wait has doubled, or grown by this. Peers that are all late are likely to be short of CPU. */
+    private static final long MOST_WIDENING_GAP_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final int WIDEN_BY = 3;
 
@@ -171,7 +174,7 @@ public final class SecondClock implements OtherClocks {
             waiters.add(waiter);
             if (!widening) {
                 widening = true;
-                scheduler.schedule(WIDEN_EVERY, this::widen);
+                scheduler.schedule(WIDEN_AFTER, this::widen);
             }
         }
         probeAfter(beganNanos);
@@ -217,7 +220,8 @@ public final class SecondClock implements OtherClocks {
             }
             widening = !waiters.isEmpty();
             if (widening) {
-                scheduler.schedule(WIDEN_EVERY, this::widen);
+                long gapNanos = Math.clamp(waitedNanos, WIDEN_AFTER.toNanos(), MOST_WIDENING_GAP_NANOS);
+                scheduler.schedule(Duration.ofNanos(gapNanos), this::widen);
             }
         }
         for (String node : asked) {

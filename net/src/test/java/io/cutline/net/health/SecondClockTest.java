@@ -185,6 +185,15 @@ class SecondClockTest {
         assertThat(probes).isEqualTo(2);
     }
 
+    /** As they are when all are short of CPU, which each probe makes worse. */
+    @Test
+    void peersThatAreAllLateGetFewProbes() {
+        processes.forEach(peer -> sim.network().slowDown(peer.self(), Duration.ofMillis(300)));
+
+        assertThat(checkWithin(Duration.ofMillis(320))).isCompletedWithValue(true);
+        assertThat(probes).isLessThan(25);
+    }
+
     @Test
     void queriesThatGetRepliesSendNoProbesAfterTheFirst() {
         for (int i = 0; i < 100; i++) {

@@ -138,7 +138,7 @@ final class NodeCommand implements Callable<Integer> {
                 host + ":" + sqlPort,
                 zone,
                 new NodeTraits(
-                        Runtime.getRuntime().availableProcessors(),
+                        NodeSetting.CORES.count(),
                         !noData,
                         !noQueries,
                         GroupRoom.ofThisProcess().mostGroups()),
