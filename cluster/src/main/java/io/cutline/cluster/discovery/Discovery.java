@@ -8,9 +8,7 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.Timings;
 import io.cutline.net.transport.NettyTransport;
 import java.io.IOException;
 import java.time.Duration;
@@ -53,18 +51,14 @@ public final class Discovery implements AutoCloseable {
     /** Of a long list of seeds only so many are greeted, except by a node that might be the founder. */
     private static final int FEW_SEEDS = 7;
 
-    /** The most rounds from one greeting to the next. They must take less than {@link #ALONE_AFTER}. */
-    private static final int MAX_STRIDE = 5;
-
-    private static final int MANY = 40;
-    private static final int GREETINGS_PER_ROUND = 20;
-
     private final NodeInfo self;
     private final List<String> seeds;
     private final NettyTransport transport;
     private final DataFolder folder;
     private final AddressBook addressBook;
     private final RecentGreetings greetings = new RecentGreetings();
+    private final Newcomers newcomers = new Newcomers();
+    private final GreetingTurns turns;
     private final UUID process = UUID.randomUUID();
     private final ThreadScheduler thread = new ThreadScheduler("discovery");
     private final long startNanos = thread.nanoTime();
@@ -81,7 +75,6 @@ public final class Discovery implements AutoCloseable {
     private volatile boolean awaitsConfirmation;
     private volatile Supplier<Optional<String>> leader = Optional::empty;
     private volatile ClusterState lastState = ClusterState.EMPTY;
-    private int roundsAdrift;
     private int nextSeed;
     private boolean metItsCluster;
     private volatile Optional<String> firstSeed = Optional.empty();
@@ -102,6 +95,7 @@ public final class Discovery implements AutoCloseable {
         hasOtherSeed = seedsKeptUp;
         addressBook = new AddressBook(transport);
         roster = folder.readRoster();
+        turns = new GreetingTurns(self.name());
         complainAtNanos = startNanos + (roster.isEmpty() ? FIRST_COMPLAINT_IF_EMPTY : COMPLAIN_EVERY).toNanos();
         roster.ifPresent(this::join);
         transport.serve(GREET, (_, caller) -> {
@@ -118,6 +112,7 @@ public final class Discovery implements AutoCloseable {
                         " added to its --seeds");
             }
             callers.put(caller.address(), caller);
+            newcomers.hear(caller, thread.nanoTime());
             return CompletableFuture.completedFuture(own);
         });
     }
@@ -138,14 +133,14 @@ public final class Discovery implements AutoCloseable {
         thread.repeat(PAUSE, () -> {
             boolean following =
                     leader.get().filter(node -> !node.equals(self.name())).isPresent();
-            if (!refused.isDone() && (following || isItsTurn())) {
+            boolean isItsTurn = turns.next(following, lastState) || votes() || requestsToFound.get() > 0;
+            if (!refused.isDone() && isItsTurn) {
                 if (!following && mayBeOneOfMany()) {
                     greetOne();
                 } else {
                     greetRound(following);
                 }
             }
-            roundsAdrift = following ? 0 : roundsAdrift + 1;
         });
     }
 
@@ -177,20 +172,6 @@ public final class Discovery implements AutoCloseable {
                 });
     }
 
-    private boolean isItsTurn() {
-        int stride = stride();
-        return roundsAdrift % stride == (stride > MAX_STRIDE ? IndexInfo.shardOf(self.name(), stride) : stride - 1);
-    }
-
-    /** Voters greet in every round. The rest do so less often if they are many, or may be, as all of them greet the same few. */
-    private int stride() {
-
-        int crowd = lastState.version() > 0 ? lastState.nodes().size() / MANY : roundsAdrift / 10;
-        // Among hundreds, enough greet in each round anyway, and small voters could not bear more.
-        int amongSmall = Timings.of(lastState).areSparing() ? lastState.nodes().size() / GREETINGS_PER_ROUND : 0;
-        return votes() ? 1 : Math.max(amongSmall, Math.min(1 + crowd, MAX_STRIDE));
-    }
-
     private boolean votes() {
         return roster.filter(known -> known.group().isOn(self.name())).isPresent();
     }
@@ -199,7 +180,7 @@ public final class Discovery implements AutoCloseable {
         return checked
                 && metItsCluster
                 && !votes()
-                && (lastState.version() == 0 || lastState.nodes().size() >= MANY);
+                && (lastState.version() == 0 || lastState.nodes().size() >= GreetingTurns.MANY);
     }
 
     /** Enough for a node that only waits for the voters to elect a leader, or for news of other voters. */
@@ -304,6 +285,7 @@ public final class Discovery implements AutoCloseable {
         DiscoveryRound round = new DiscoveryRound(hello(), answers, others);
         firstSeed = round.firstSeed().or(() -> firstSeed);
         hasOtherSeed = hasOtherSeed || round.hasOtherSeed();
+        turns.hear(round);
         if (!joined) {
             round.refusal().or(() -> needOfSeeds(round)).ifPresent(refused::complete);
             complainOfWaiting();
@@ -507,7 +489,8 @@ public final class Discovery implements AutoCloseable {
                 firstSeed,
                 addressBook.claimedBy(voters),
                 leader.get().isPresent(),
-                self.http());
+                self.http(),
+                newcomers.count(thread.nanoTime()));
     }
 
     @Override

@@ -114,7 +114,12 @@ record DiscoveryRound(Hello self, List<Optional<Hello>> seeds, List<Hello> other
         return seeds.stream().allMatch(Optional::isPresent);
     }
 
-    private boolean isSeed() {
+    /** How many wait to join, by the word of the seed that knows of most. Zero if none answered. */
+    int newcomers() {
+        return otherSeeds().mapToInt(Hello::newcomers).max().orElse(0);
+    }
+
+    boolean isSeed() {
         return seeds.stream().flatMap(Optional::stream).anyMatch(this::isSelf);
     }
 

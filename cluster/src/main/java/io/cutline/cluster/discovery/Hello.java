@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param firstSeed the first by name among its seeds, once all that it asks have answered. It would found the cluster
  * @param votersAt the addresses from which the metadata's voters have greeted it, which may be newer than any roster's
  * @param led whether it is in touch with a leader of the metadata
+ * @param newcomers how many nodes with empty folders have lately greeted it
  */
 record Hello(
         String name,
@@ -25,7 +26,8 @@ record Hello(
         @Added(tag = 1, skippable = true) Optional<String> firstSeed,
         @Added(tag = 2, skippable = true) List<String> votersAt,
         @Added(tag = 6, skippable = true) boolean led,
-        @Added(tag = 7, skippable = true) String http) {
+        @Added(tag = 7, skippable = true) String http,
+        @Added(tag = 8, skippable = true) int newcomers) {
     boolean sharesHistoryWith(Roster other) {
         return roster.filter(other::sharesHistoryWith).isPresent();
     }

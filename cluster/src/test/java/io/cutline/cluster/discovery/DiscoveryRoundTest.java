@@ -83,7 +83,8 @@ class DiscoveryRoundTest {
                 Optional.of(firstSeed),
                 List.of(),
                 false,
-                "");
+                "",
+                0);
     }
 
     private static Hello member(String name, UUID cluster) {
@@ -97,6 +98,7 @@ class DiscoveryRoundTest {
                 Optional.empty(),
                 List.of(),
                 false,
-                "");
+                "",
+                0);
     }
 }
