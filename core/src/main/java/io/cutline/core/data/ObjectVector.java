@@ -20,6 +20,9 @@ public final class ObjectVector implements Vector {
     /** Null while coded text has not been spelled out. */
     private volatile Object[] values;
 
+    /** 0 until they have been measured, which fetches each of them. */
+    private volatile long boxedBytes;
+
     public ObjectVector(Type type, Object[] values) {
         this.type = type;
         this.coded = null;
@@ -129,7 +132,13 @@ public final class ObjectVector implements Vector {
             // They may yet be boxed.
             return 64 + (52L + Decimals.MAX_SCALE) * size();
         }
-        Object[] all = values;
+        if (boxedBytes == 0) {
+            boxedBytes = measure(values);
+        }
+        return boxedBytes;
+    }
+
+    private static long measure(Object[] all) {
         long bytes = 64 + 52L * all.length;
         for (Object value : all) {
             bytes += widthOf(value);

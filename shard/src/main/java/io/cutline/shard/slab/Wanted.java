@@ -77,15 +77,22 @@ public final class Wanted {
         return Long.bitCount(slots[handle >>> 6] & ~(-1L << handle));
     }
 
-    /** The member of the sorted entries that has this slot, or -1. */
-    int handleOf(int slot) {
-        int entry = -1;
-        // The last whose block is no later, by a search without branches.
+    /** For each unsorted entry, the last sorted one whose block is no later, or -1. The searches go in step, so none waits for its loads. */
+    private int[] sortedBeforeEach() {
+        int[] found = new int[count - sorted];
+        Arrays.fill(found, -1);
         for (int step = Integer.highestOneBit(sorted); step > 0; step >>>= 1) {
-            int tried = Math.min(entry + step, sorted - 1);
-            entry += (tried - entry) & ~(((slot >>> 6) - blocks[tried]) >> 31);
+            for (int i = 0; i < found.length; i++) {
+                int tried = Math.min(found[i] + step, sorted - 1);
+                found[i] += (tried - found[i]) & ~((blocks[sorted + i] - blocks[tried]) >> 31);
+            }
         }
-        for (; entry >= 0 && blocks[entry] == slot >>> 6; entry--) {
+        return found;
+    }
+
+    /** The member of the sorted entries up to this one that has a slot, or -1. */
+    private int handleOf(int slot, int lastEntry) {
+        for (int entry = lastEntry; entry >= 0 && blocks[entry] == slot >>> 6; entry--) {
             if ((slots[entry] >>> slot & 1) != 0) {
                 return entry << 6 | (slot & 63);
             }
@@ -163,6 +170,7 @@ public final class Wanted {
      * have no slot twice, and the rest are in the order of their places.
      */
     void visitRepeats(int fromPlace, RepeatVisitor visitor) {
+        int[] before = sortedBeforeEach();
         IntIntHashMap firsts = new IntIntHashMap(count - sorted);
         for (int entry = sorted; entry < count; entry++) {
             if (firstPlaces[entry] >= fromPlace) {
@@ -170,7 +178,7 @@ public final class Wanted {
                 int slot = blocks[entry] << 6 | (handle & 63);
                 int first = firsts.getOrDefault(slot, -1);
                 if (first < 0) {
-                    first = earlierOf(handleOf(slot), handle, fromPlace, visitor);
+                    first = earlierOf(handleOf(slot, before[entry - sorted]), handle, fromPlace, visitor);
                     firsts.put(slot, first);
                 }
                 if (first != handle) {
