@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -93,6 +97,26 @@ class CpuSchedulerTest {
                         .handle((_, error) -> ended.get() == 3 ? error : null)
                         .join())
                 .hasCauseInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void forEachTakesACoreThatFallsIdleOnceItHasBegun() {
+        Executor tasks = new CpuScheduler(2).executor(Priority.NORMAL);
+        CountDownLatch begun = new CountDownLatch(1);
+        Set<Thread> threads = ConcurrentHashMap.newKeySet();
+        CountDownLatch helped = new CountDownLatch(2);
+        tasks.execute(() -> Uninterruptibles.awaitUninterruptibly(begun));
+        Runnable work = () -> CpuScheduler.forEach(30_000, _ -> {
+            begun.countDown();
+            if (threads.add(Thread.currentThread())) {
+                helped.countDown();
+            }
+            boolean _ = Uninterruptibles.awaitUninterruptibly(helped, Duration.ofMillis(1));
+        });
+
+        CompletableFuture.runAsync(work, tasks).join();
+
+        assertThat(threads).hasSizeGreaterThan(1);
     }
 
     @Test

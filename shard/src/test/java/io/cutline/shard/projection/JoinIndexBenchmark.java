@@ -82,11 +82,12 @@ import org.apache.lucene.util.LongHeap;
 /**
  * What a worker pays for Harborline's joins at the real size: 286 million orders in 34 shards, against 60 million suppliers that have
  * had an hour of writes since they were numbered. The slabs are filled straight from the generator, and ten minutes of writes lie
- * beside their runs. All else is a node's own code, from learning the numbers to the batches that operators would take. Every answer
+ * beside their runs. All else is a node's own code, from learning the numbers to the totals and batches that operators would take. Every answer
  * is checked against plain loops.
  *
  * <p>It needs a heap of 14 GB and 7 GB beside that. {@code -Dscale=10} shrinks it, {@code -Dunordered=true} numbers in no useful
- * order, {@code -Ddrift} gives the minutes of supplier writes, {@code -Dunaided=true} also times runs without their aids, and {@code -Dfolder} also times saving there and reading back.
+ * order, {@code -Ddrift} gives the minutes of supplier writes, {@code -Dunmerged} those of order writes, {@code -Dbrief=true} leaves out the open loops,
+ * {@code -Dunaided=true} also times runs without their aids, and {@code -Dfolder} also times saving there and reading back.
  */
 final class JoinIndexBenchmark {
     private static final UUID INDEX = new UUID(1, 1);
@@ -221,10 +222,9 @@ final class JoinIndexBenchmark {
                 demand.keeper.projection().orElseThrow().heapBytes() >> 20);
         measure("as a node has it", requests);
         measureNewest(requests);
-        List<ShardReader> all = cut;
-        tasks = List.of(all.subList(0, SHARDS / 3), all.subList(SHARDS / 3, SHARDS));
+        tasks = List.of(cut.subList(0, SHARDS / 3), cut.subList(SHARDS / 3, SHARDS));
         measure("as two tasks, for a third of the shards and for the rest", requests);
-        tasks = List.of(all);
+        tasks = List.of(cut);
         if (Boolean.getBoolean("brief")) {
             return;
         }

@@ -14,8 +14,12 @@ import java.util.Optional;
 
 /** Compares a join's totals with those of its rows. */
 record TotalsCheck(Totaller.Request request, List<List<Object>> rows) {
-    /** @param byPlace whether each group is in one morsel, so that it is known which a floor leaves out */
-    void verify(Morsels morsels, boolean byPlace) {
+    /**
+     * False if the join index gave up.
+     *
+     * @param byPlace whether each group is in one morsel, so that it is known which a floor leaves out
+     */
+    boolean verify(Morsels morsels, boolean byPlace) {
         Map<Object, long[]> expected = ofRows();
         int ranked = request.summed().isEmpty() ? 0 : 2;
         double above = byPlace && rows.size() % 2 == 1
@@ -28,7 +32,7 @@ record TotalsCheck(Totaller.Request request, List<List<Object>> rows) {
             Optional<Batch> groups = totaller.total(morsel, above);
             if (groups.isEmpty()) {
                 assertThat(request.summed()).as("it gives up only on a sum").isNotEmpty();
-                return;
+                return false;
             }
             for (List<Object> group : Scans.boxed(groups.get())) {
                 long[] totals = totalsOf(found, request.groupBy().isPresent() ? group.getFirst() : null);
@@ -40,6 +44,7 @@ record TotalsCheck(Totaller.Request request, List<List<Object>> rows) {
         assertThat(Maps.transformValues(found, Longs::asList))
                 .as("%s above %s", request, above)
                 .isEqualTo(Maps.transformValues(expected, Longs::asList));
+        return true;
     }
 
     private Map<Object, long[]> ofRows() {
