@@ -87,7 +87,7 @@ public record Packing(long base, long step, long highest, long[] table) {
         private int count;
 
         public void add(long code) {
-            int place = (int) (code * SCATTER >>> (Long.SIZE - Byte.SIZE));
+            int place = (int) ((code * SCATTER) >>> (Long.SIZE - Byte.SIZE));
             if (few != null && count > 0 && few[Byte.toUnsignedInt(guesses[place])] == code) {
                 return;
             }

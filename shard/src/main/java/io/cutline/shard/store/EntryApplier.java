@@ -33,6 +33,8 @@ final class EntryApplier {
     /** A refusal may quote a key or a value, and is kept in case the write is sent again. */
     private static final int LONGEST_REASON = 1000;
 
+    private static final int MOST_HELD_BYTES = 16 << 10;
+
     private final View view;
     private final DocumentParser parser;
     private final long term;
@@ -130,13 +132,15 @@ final class EntryApplier {
                     MOST_REWRITTEN_BYTES >> 20,
                     " MB of this shard's documents at once; send it again");
         }
-        // It is read twice, so that nothing wide is held during the wait.
-        long size = row.part().source(row.row(), reads).length;
+        byte[] narrow = row.part().source(row.row(), reads);
+        long size = narrow.length;
+        // A wide one is read again, so that it is not held during the wait.
+        narrow = size > MOST_HELD_BYTES ? null : narrow;
         turn.growTo(keyBytes
                 + 2 * rewrittenBytes
                 + MEMORY_PER_PATCHED_BYTE * size
                 + bytesOfCopies(size + update.doc().length));
-        byte[] before = row.part().source(row.row(), reads);
+        byte[] before = narrow != null ? narrow : row.part().source(row.row(), reads);
         rewrittenBytes += before.length;
         Patch.Result patched = patch.applyTo(before);
         Cells cells = parser.parsePatched(patched.source(), update.doc());
