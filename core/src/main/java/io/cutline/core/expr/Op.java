@@ -328,8 +328,12 @@ public enum Op {
     /** A text, a template and perhaps a zone: {@code to_date} or {@code to_timestamp}, by its type. */
     @Tag(133)
     PARSE_TIME,
+    /** A stride, a time and an origin. With a zone after those, it bins local times, of which the origin is one. */
     @Tag(134)
     DATE_BIN,
+    /** Whole milliseconds since 1970. */
+    @Tag(137)
+    EPOCH_MS,
     @Tag(135)
     AGE,
     @Tag(136)

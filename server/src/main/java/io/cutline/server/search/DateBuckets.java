@@ -144,25 +144,8 @@ record DateBuckets(
         Sql zone = Sql.text(rules.isFixedOffset() ? "UTC" : dates.text().zone().getId());
         Sql shifted = shift.isZero() ? value : Sql.of("(? - ?)", value, interval(shift));
         Sql start = unit.map(known -> Sql.of("date_trunc(?, ?, ?)", Sql.text(known.label()), shifted, zone))
-                .orElseGet(() -> fixedStart(shifted, zone));
+                .orElseGet(() -> Sql.of("date_bin(?, ?, timestamp '1970-01-01', ?)", interval(length), shifted, zone));
         return shift.isZero() ? start : Sql.of("(? + ?)", start, interval(shift));
-    }
-
-    /** Fixed intervals divide local time. The start keeps the instant's offset if it can, so an hour that clocks repeat stays two. */
-    private Sql fixedStart(Sql instant, Sql zone) {
-        Sql local = Sql.of("timezone(?, ?)", zone, instant);
-        Sql localStart = Sql.of("date_bin(?, ?, timestamp '1970-01-01')", interval(length), local);
-        Sql sameOffset = Sql.of("(? - (? - ?))", instant, local, localStart);
-        return length.compareTo(Duration.ofHours(1)) <= 0
-                ? sameOffset
-                : Sql.of(
-                        "CASE WHEN timezone(?, ?) = ? THEN ? ELSE timezone(?, ?) END",
-                        zone,
-                        sameOffset,
-                        localStart,
-                        sameOffset,
-                        zone,
-                        localStart);
     }
 
     /** As {@link #keyOf}. */

@@ -50,7 +50,7 @@ record Metric(String name, String kind, Input input, Optional<Dates> dates) {
     /** The aggregate that gives one of its figures. */
     Sql aggregate(String figure, Sql value) {
         Sql ordered = input.field().kind() == Field.Kind.BOOLEAN ? Sql.of("CAST(? AS integer)", value) : value;
-        Sql number = dates.isPresent() ? Sql.of("floor(extract(epoch FROM ?) * 1000)", value) : ordered;
+        Sql number = dates.isPresent() ? Sql.of("epoch_ms(?)", value) : ordered;
         return switch (kind.equals("stats") ? figure : kind) {
             case "cardinality" -> Sql.of("count(DISTINCT ?)", value);
             case "min" -> Sql.of("min(?)", ordered);

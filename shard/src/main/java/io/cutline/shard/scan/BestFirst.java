@@ -31,6 +31,7 @@ final class BestFirst {
     private final BatchBuilder output;
     private final Scanner.Rows sink;
     private final Queue<Range> queue = new PriorityQueue<>((left, right) -> Long.compare(right.rank(), left.rank()));
+    private Codes inHand;
     private long bound;
     private long matches;
     private long rowsSent;
@@ -45,6 +46,7 @@ final class BestFirst {
     }
 
     void run(List<Slice> slices) {
+        scan.siftBy((_, rows, count) -> keepWithinBound(rows, count));
         for (Slice slice : slices) {
             Codes codes = slice.codes(field);
             queue.add(new Range(ranking.ofColumn(codes), slice, codes, null, 0, Codes.blocks(slice.to())));
@@ -60,7 +62,8 @@ final class BestFirst {
     }
 
     private boolean visit(Range range) {
-        Scan.Matches out = (slice, rows, count) -> offer(range.codes(), slice, rows, count);
+        inHand = range.codes();
+        Scan.Matches out = this::offer;
         SliceFilter filter = range.filter();
         if (filter == null) {
             filter = scan.bind(range.slice());
@@ -99,14 +102,20 @@ final class BestFirst {
         }
     }
 
-    private boolean offer(Codes codes, Slice slice, int[] rows, int count) {
-        matches += count;
+    private int keepWithinBound(int[] rows, int count) {
         int kept = 0;
         for (int i = 0; i < count; i++) {
-            if (ranking.ofRow(codes, rows[i]) >= bound) {
+            if (ranking.ofRow(inHand, rows[i]) >= bound) {
                 rows[kept++] = rows[i];
             }
         }
+        // The residue might have refused some of these, but they cost no more than a match would.
+        matches += count - kept;
+        return kept;
+    }
+
+    private boolean offer(Slice slice, int[] rows, int kept) {
+        matches += kept;
         for (int from = 0; from < kept; ) {
             from += output.add(slice, rows, from, kept);
             // Batches grow with the rows sent, in case the sink wants very many.

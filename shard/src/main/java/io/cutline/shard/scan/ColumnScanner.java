@@ -64,7 +64,7 @@ public final class ColumnScanner implements Scanner {
     private long scanParts(ShardReader reader, long afterSeqNo, Pages sink) {
         List<Slice> slices = new ArrayList<>();
         Slice.addAll(reader, afterSeqNo, slices);
-        return inOrder(slices, sink);
+        return inOrder(slices, Scan.Sieve.NONE, sink);
     }
 
     @Override
@@ -72,7 +72,7 @@ public final class ColumnScanner implements Scanner {
         Optional<SortKey> sort = usable(first);
         Optional<CodeCondition> keys = readers.isEmpty() ? Optional.empty() : keysToProject(readers, sort);
         if (keys.isEmpty()) {
-            return scanParts(readers, sort, sink);
+            return scanParts(readers, first, sink);
         }
         KeyedScan keyed = new KeyedScan(filter, keys.get(), fields, output);
         List<ShardReader> rest = readers;
@@ -87,7 +87,7 @@ public final class ColumnScanner implements Scanner {
                 visited = scan.visited();
             }
         }
-        return visited + (rest.isEmpty() ? 0 : scanParts(rest, sort, sink));
+        return visited + (rest.isEmpty() ? 0 : scanParts(rest, first, sink));
     }
 
     @Override
@@ -121,8 +121,12 @@ public final class ColumnScanner implements Scanner {
 
     private long scanParts(List<ShardReader> readers, Optional<SortKey> sort, Rows sink) {
         List<Slice> slices = Slice.of(readers);
-        if (sort.isEmpty()) {
-            return inOrder(slices, sink.asPages());
+        if (sort.isPresent() && spec.columns().get(sort.get().column()).type() == Type.TEXT) {
+            try (TextBound bound = new TextBound(fields.apply(sort.get().column()), sort.get(), sink)) {
+                return inOrder(slices, bound, sink.asPages());
+            }
+        } else if (usable(sort).isEmpty()) {
+            return inOrder(slices, Scan.Sieve.NONE, sink.asPages());
         }
         Scan scan = new Scan(filter, fields, sink.memory());
         SortKey key = sort.get();
@@ -141,8 +145,9 @@ public final class ColumnScanner implements Scanner {
         return Sample.estimate(new Scan(filter, fields, MemoryAccount.small()), Slice.of(readers));
     }
 
-    private long inOrder(List<Slice> slices, Pages sink) {
+    private long inOrder(List<Slice> slices, Scan.Sieve sieve, Pages sink) {
         Scan scan = new Scan(filter, fields, sink.memory());
+        scan.siftBy(sieve);
         Pager pager = new Pager(new BatchBuilder(output, filter, sink.memory()), sink);
         double share = spec.share().orElse(1.0);
         for (Slice slice : slices) {

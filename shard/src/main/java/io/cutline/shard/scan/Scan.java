@@ -24,6 +24,13 @@ final class Scan {
         boolean accept(Slice slice, int[] rows, int count);
     }
 
+    /** Keeps, in place, the rows that a sort may still want, and counts them. */
+    interface Sieve {
+        Sieve NONE = (_, _, count) -> count;
+
+        int keep(Slice slice, int[] rows, int count);
+    }
+
     private final List<Condition> conditions;
     /** Such a scan promises to visit at most twice the rows that its list matches. */
     private final boolean selectsByOneList;
@@ -34,6 +41,7 @@ final class Scan {
     private final int[] rows = new int[RUN_ROWS];
     private final long[] scratch = new long[RUN_ROWS];
     private final RowSet listed = new RowSet();
+    private Sieve sieve = Sieve.NONE;
     private long visited;
 
     Scan(Filter filter, IntFunction<SharedField> fields, MemoryAccount memory) {
@@ -42,6 +50,11 @@ final class Scan {
         this.hasPrefilters = !filter.prefilters().isEmpty();
         this.selectsByOneList = filter.selectsByOneList();
         this.residue = filter.residue().isEmpty() ? null : new Residue(filter.residue(), fields, memory);
+    }
+
+    /** It comes before the residue, which costs far more for each row. */
+    void siftBy(Sieve wanted) {
+        sieve = wanted;
     }
 
     long visited() {
@@ -141,7 +154,8 @@ final class Scan {
     }
 
     private boolean emit(Slice slice, int count, Matches out) {
-        int kept = residue == null || count == 0 ? count : residue.keep(slice, rows, count);
+        int wanted = count == 0 ? 0 : sieve.keep(slice, rows, count);
+        int kept = residue == null || wanted == 0 ? wanted : residue.keep(slice, rows, wanted);
         return kept == 0 || out.accept(slice, rows, kept);
     }
 }

@@ -38,11 +38,11 @@ record ByPeriod(Node time, Zone zone, long periodMicros, Node function) implemen
                 || (call.op() == Op.DATE_TRUNC
                         && periodMicros < DAY
                         && !zone.get().isUtc())) {
-            return RowFunction.of(call, args);
+            return OfTime.orRowByRow(call, args);
         }
         List<Node> overColumn = new ArrayList<>(args);
         overColumn.set(timeAt, rows -> rows.column(0));
-        return new ByPeriod(args.get(timeAt), zone.get(), periodMicros, RowFunction.of(call, overColumn));
+        return new ByPeriod(args.get(timeAt), zone.get(), periodMicros, OfTime.orRowByRow(call, overColumn));
     }
 
     /** 0 if it has none. */

@@ -85,6 +85,7 @@ final class Compiler {
             case FAILS -> new Trial(args.getFirst());
             case CAST -> cast(call, args);
             case DATE_TRUNC, EXTRACT, CAST_IN_ZONE -> ByPeriod.orRowByRow(call, args);
+            case DATE_BIN, EPOCH_MS -> OfTime.orRowByRow(call, args);
             case WIDTH_BUCKET -> SortedBuckets.of(call, args).orElseGet(() -> RowFunction.of(call, args));
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
                 Arithmetic.handles(call)

@@ -179,6 +179,8 @@ final class Builtins {
             function(Op.TIMEZONE, TIMESTAMP, zone, TIMESTAMPTZ);
         }
         function(Op.DATE_TRUNC, TIMESTAMPTZ, TEXT, TIMESTAMPTZ, TEXT);
+        function(Op.DATE_BIN, TIMESTAMPTZ, INTERVAL, TIMESTAMPTZ, TIMESTAMP, TEXT);
+        function(Op.EPOCH_MS, BIGINT, TIMESTAMPTZ);
         function(Op.TO_TIMESTAMP, TIMESTAMPTZ, DOUBLE);
         function(Op.MAKE_DATE, DATE, INTEGER, INTEGER, INTEGER);
         FUNCTIONS.add("to_timestamp", plain(Op.PARSE_TIME), TIMESTAMPTZ, TEXT, TEXT);

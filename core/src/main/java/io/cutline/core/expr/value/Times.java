@@ -35,6 +35,10 @@ public final class Times {
         return days * DAY + Math.floorMod(micros, DAY);
     }
 
+    public static long epochMillis(long timestamp) {
+        return Math.floorDiv(timestamp, 1000);
+    }
+
     public static long day(long timestamp) {
         return Math.floorDiv(timestamp, DAY);
     }

@@ -78,6 +78,15 @@ public final class Zone {
         return unit.micros > 0 ? shift(start, -offset) : toInstant(start);
     }
 
+    /** Bins the local time. The start keeps the instant's offset if it can, so an hour that the clocks repeat stays two hours. */
+    public long bin(Interval stride, long instant, long localOrigin) {
+        long offset = offsetSeconds(instant);
+        long start = Times.bin(stride, shift(instant, offset), localOrigin);
+        long sameOffset = shift(start, -offset);
+        boolean isShort = stride.days() == 0 && stride.micros() <= Unit.HOUR.micros;
+        return isShort || offsetSeconds(sameOffset) == offset ? sameOffset : toInstant(start);
+    }
+
     static long shift(long timestamp, long seconds) {
         return Times.timestamp(Times.day(timestamp), Times.timeOfDay(timestamp) + seconds * SECOND);
     }

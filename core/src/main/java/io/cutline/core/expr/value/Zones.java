@@ -1,4 +1,5 @@
 package io.cutline.core.expr.value;
+import java.util.concurrent.ConcurrentHashMap;
 
 import static io.cutline.core.expr.value.Intervals.SECOND;
 
@@ -62,6 +63,8 @@ public final class Zones {
         ALIASES.keySet().forEach(id -> REGIONS.put(id, id));
     }
 
+    private static final Map<String, Zone> USED_REGIONS = new ConcurrentHashMap<>();
+
     private Zones() {}
 
     /** A value of the setting {@code TimeZone}: hours east of Greenwich, an interval, a region or a POSIX zone. */
@@ -117,16 +120,14 @@ public final class Zones {
             return Optional.empty();
         }
         String id = REGIONS.get(name.substring(name.startsWith(":") ? 1 : 0).toUpperCase(Locale.ROOT));
-        return id == null ? PosixZone.parse(name) : Optional.of(region(id));
+        return id == null ? PosixZone.parse(name) : Optional.of(USED_REGIONS.computeIfAbsent(id, Zones::region));
     }
 
     private static Zone region(String id) {
         ZoneRules rules = ZoneId.of(id, ALIASES).getRules();
         return rules.isFixedOffset()
                 ? new Zone(id, rules.getOffset(Instant.EPOCH).getTotalSeconds())
-                : new Zone(
-                        id,
-                        second -> rules.getOffset(Instant.ofEpochSecond(second)).getTotalSeconds());
+                : new Zone(id, new RegionOffsets(rules));
     }
 
     /** A region's clocks are always within a day of UTC. Those of a zone that is given by its offset may be almost a week from it. */
