@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.core.data.DynamicTemplate;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Added;
@@ -134,10 +135,18 @@ public sealed interface Command {
             @Added(tag = 1) Map<String, Mapping.Dynamic> dynamic,
             @Added(tag = 2) String meta,
             @Added(tag = 0) int groupsRevision,
-            @Added(tag = 3) Map<String, Boolean> alwaysDynamic)
+            @Added(tag = 3) Map<String, Boolean> alwaysDynamic,
+            @Added(tag = 4) Optional<List<DynamicTemplate>> templates)
             implements Command {
         public PutMapping(String index, Mapping added, int groupsRevision) {
-            this(index, added.fields(), added.dynamic(), added.meta(), groupsRevision, added.alwaysDynamic());
+            this(
+                    index,
+                    added.fields(),
+                    added.dynamic(),
+                    added.meta(),
+                    groupsRevision,
+                    added.alwaysDynamic(),
+                    added.templates());
         }
 
         @Override
@@ -146,7 +155,7 @@ public sealed interface Command {
             // Merging takes quadratic time, so a request that is too large by itself is refused first.
             IndexRules.checkFields(new Mapping(fields));
             Mapping mapping = revisedPast(groupsRevision, old.mapping())
-                    .with(new Mapping(fields, dynamic, meta, 0, 0, alwaysDynamic));
+                    .with(new Mapping(fields, dynamic, meta, 0, 0, alwaysDynamic, templates));
             IndexRules.checkFields(mapping);
             return TableName.requireDistinct(state.withIndex(old.withMapping(mapping)));
         }
@@ -379,9 +388,7 @@ public sealed interface Command {
 
     /** Groups keep the higher revision, and a loss of metadata can have left them with one that it has forgotten. */
     private static Mapping revisedPast(int groupsRevision, Mapping own) {
-        return groupsRevision <= own.revision()
-                ? own
-                : new Mapping(own.fields(), own.dynamic(), own.meta(), own.keepDeletesMillis(), groupsRevision + 1);
+        return groupsRevision <= own.revision() ? own : own.skippingTo(groupsRevision + 1);
     }
 
     /** The leader has waited out the last leases of these processes, so no later leader needs to. */

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * @param keepDeletesMillis the setting {@code gc_deletes}, or 0
  * @param revision counts the changes to anything but the fields
  * @param alwaysDynamic by the keys of {@code dynamic}: whether every earlier revision mapped or refused the new fields there
+ * @param templates of which the first that applies types a new field. Empty if none have ever been given
  */
 public record Mapping(
         List<Field> fields,
@@ -37,7 +38,8 @@ public record Mapping(
         @Added(tag = 2) String meta,
         @Added(tag = 3) long keepDeletesMillis,
         @Added(tag = 4) int revision,
-        @Added(tag = 5) Map<String, Boolean> alwaysDynamic) {
+        @Added(tag = 5) Map<String, Boolean> alwaysDynamic,
+        @Added(tag = 6) Optional<List<DynamicTemplate>> templates) {
     public static final Mapping EMPTY = new Mapping(List.of());
 
     public static final String ROOT = "";
@@ -164,7 +166,7 @@ public record Mapping(
     /** Nothing is known of its earlier revisions. */
     public Mapping(
             List<Field> fields, Map<String, Dynamic> dynamic, String meta, long keepDeletesMillis, int revision) {
-        this(fields, dynamic, meta, keepDeletesMillis, revision, Map.of());
+        this(fields, dynamic, meta, keepDeletesMillis, revision, Map.of(), Optional.empty());
     }
 
     public Mapping(List<Field> fields) {
@@ -236,7 +238,8 @@ public record Mapping(
 
     /** For a new index, which has had no other. */
     public Mapping asFirst() {
-        return new Mapping(fields, dynamic, meta, keepDeletesMillis, revision, Maps.asMap(dynamic.keySet(), _ -> true));
+        return new Mapping(
+                fields, dynamic, meta, keepDeletesMillis, revision, Maps.asMap(dynamic.keySet(), _ -> true), templates);
     }
 
     /** Whether a document may have a value at this dotted name, or below it, that is in no column. */
@@ -255,38 +258,45 @@ public record Mapping(
                 merged.add(added);
             }
         }
-        return new Mapping(merged, dynamic, meta, keepDeletesMillis, revision, alwaysDynamic).checkObjects();
+        return new Mapping(merged, dynamic, meta, keepDeletesMillis, revision, alwaysDynamic, templates).checkObjects();
     }
 
     /** This mapping with another's fields, and with whatever that says of unmapped fields and as {@code _meta}. */
     public Mapping with(Mapping other) {
-        Map<String, Dynamic> objects = new TreeMap<>(dynamic);
-        objects.putAll(other.dynamic);
-        return revised(objects, other.alwaysDynamic, other.meta.isEmpty() ? meta : other.meta, keepDeletesMillis)
-                .with(other.fields);
+        return revised(other, keepDeletesMillis).with(other.fields);
     }
 
     /** As it was when it had so many. */
     public Mapping withFirstFields(int count) {
         return fields.size() <= count
                 ? this
-                : new Mapping(fields.subList(0, count), dynamic, meta, keepDeletesMillis, revision, alwaysDynamic);
+                : new Mapping(
+                        fields.subList(0, count), dynamic, meta, keepDeletesMillis, revision, alwaysDynamic, templates);
     }
 
     public Mapping keepingDeletes(long millis) {
-        return revised(dynamic, Map.of(), meta, millis);
+        return revised(EMPTY, millis);
     }
 
-    /** @param stated what a request says of {@link #alwaysDynamic}, which overrules what is known */
-    private Mapping revised(Map<String, Dynamic> objects, Map<String, Boolean> stated, String newMeta, long millis) {
-        Map<String, Boolean> always = new TreeMap<>();
-        objects.keySet().forEach(object -> always.put(object, wasAlwaysDynamicAt(object)));
+    /** Nothing is known of the revisions in between. */
+    public Mapping skippingTo(int laterRevision) {
+        return new Mapping(fields, dynamic, meta, keepDeletesMillis, laterRevision, Map.of(), templates);
+    }
+
+    /** What the other says of {@link #alwaysDynamic} overrules what is known. */
+    private Mapping revised(Mapping other, long millis) {
+        Map<String, Dynamic> objects = new TreeMap<>(dynamic);
+        objects.putAll(other.dynamic);
+        Map<String, Boolean> always = new TreeMap<>(Maps.asMap(objects.keySet(), this::wasAlwaysDynamicAt));
+        String newMeta = other.meta.isEmpty() ? meta : other.meta;
+        Optional<List<DynamicTemplate>> newTemplates = other.templates.or(() -> templates);
         boolean same = objects.equals(dynamic)
-                && always.entrySet().containsAll(stated.entrySet())
+                && always.entrySet().containsAll(other.alwaysDynamic.entrySet())
                 && newMeta.equals(meta)
+                && newTemplates.equals(templates)
                 && millis == keepDeletesMillis;
-        always.putAll(stated);
-        return same ? this : new Mapping(fields, objects, newMeta, millis, revision + 1, always);
+        always.putAll(other.alwaysDynamic);
+        return same ? this : new Mapping(fields, objects, newMeta, millis, revision + 1, always, newTemplates);
     }
 
     /** Whether it can take a field of that name. */
@@ -324,7 +334,8 @@ public record Mapping(
                 later.meta,
                 later.keepDeletesMillis,
                 later.revision,
-                later.alwaysDynamic);
+                later.alwaysDynamic,
+                later.templates);
     }
 
     private static void refuseClash(Field known, Field added) {

@@ -22,6 +22,9 @@ record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange
         for (ObjectNode layer : Lists.concat(Lists.map(templates, TemplateEndpoints::partsOf), List.of(request))) {
             Json.allowOnly(layer, "an index", PARTS);
             settings.setAll(SettingsJson.flat(layer.path("settings")));
+            if (!layer.equals(request)) {
+                leaveOutPoints(layer.path("mappings"));
+            }
             layOver(mappings, Json.asObject(layer.path("mappings"), "mappings"));
             Json.asObject(layer.path("aliases"), "aliases")
                     .forEachEntry((alias, options) ->
@@ -32,6 +35,17 @@ record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange
                 .keepingDeletes(SettingsJson.keepDeletesMillis(settings).orElse(0))
                 .asFirst();
         return new IndexDefinition(SettingsJson.parse(settings), mapping, AliasEndpoints.parse(index, aliases));
+    }
+
+    /** A sink installs a template that its user cannot edit, and drops events if that is refused. So there a point is merely no column. */
+    private static void leaveOutPoints(JsonNode object) {
+        for (JsonNode property : object.path("properties")) {
+            if (property instanceof ObjectNode field
+                    && field.path("type").asText().equals("geo_point")) {
+                field.removeAll().put("enabled", false);
+            }
+            leaveOutPoints(property);
+        }
     }
 
     /** Objects merge, and a field replaces. A sink's mapping does not show arrays, so what is nested or an array below stays so. */

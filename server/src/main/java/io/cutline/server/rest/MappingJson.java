@@ -3,8 +3,10 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.DynamicTemplate;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -16,8 +18,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -60,7 +64,6 @@ final class MappingJson {
             Map.entry("include_in_root", List.of("false")),
             Map.entry("date_detection", List.of("true")),
             Map.entry("numeric_detection", List.of("false")),
-            Map.entry("dynamic_templates", List.of("[]")),
             Map.entry("_source", List.of("{}", "{\"enabled\":true}")),
             Map.entry("_routing", List.of("{}", "{\"required\":false}")));
 
@@ -69,6 +72,9 @@ final class MappingJson {
 
     /** False where documents may be older than {@code dynamic}. A request states it for documents that were copied in. */
     private static final String ALWAYS_DYNAMIC = "always_dynamic";
+
+    private static final String TEMPLATES = "dynamic_templates";
+    private static final List<String> KINDS_OF_VALUES = List.of("*", "string", "long", "double", "boolean", "date");
 
     private static final String USUAL_FORMAT = "strict_date_optional_time||epoch_millis";
 
@@ -90,6 +96,13 @@ final class MappingJson {
             throw ErrorCode.BAD_DOCUMENT.error("_meta may have at most ", LONGEST_META, " characters");
         }
         MappingJson parsed = new MappingJson(existing);
+        Optional<List<DynamicTemplate>> templates =
+                Optional.ofNullable(root.remove(TEMPLATES)).map(MappingJson::templates);
+        if (templates.filter(some -> !some.isEmpty()).isPresent()
+                && !existing.dynamic().containsKey(Mapping.ROOT)) {
+            // They would have no effect otherwise.
+            parsed.dynamic.put(Mapping.ROOT, Mapping.Dynamic.TRUE);
+        }
         parsed.addObject(Mapping.ROOT, root);
         Mapping both = new Mapping(Stream.concat(existing.fields().stream(), parsed.fields.stream())
                 .toList());
@@ -97,7 +110,44 @@ final class MappingJson {
                 .map(field -> Table.checked(field.within(both.nestingAt(field.path()))))
                 .toList();
         // No shard may ever be given a field that it cannot read.
-        return new DocumentParser(new Mapping(fields, parsed.dynamic, meta, 0, 0, parsed.alwaysDynamic)).mapping();
+        return new DocumentParser(new Mapping(fields, parsed.dynamic, meta, 0, 0, parsed.alwaysDynamic, templates))
+                .mapping();
+    }
+
+    private static List<DynamicTemplate> templates(JsonNode given) {
+        if (!given.isArray()
+                || given.valueStream().anyMatch(each -> each.size() != 1)
+                || given.toString().length() > LONGEST_META) {
+            throw ErrorCode.BAD_DOCUMENT.error(
+                    TEMPLATES,
+                    " must be an array of objects with one name each, of at most ",
+                    LONGEST_META,
+                    " characters");
+        }
+        return given.valueStream().map(MappingJson::template).toList();
+    }
+
+    private static DynamicTemplate template(JsonNode named) {
+        ObjectNode body =
+                Json.asObject(Json.asObject(named, TEMPLATES).elements().next(), TEMPLATES);
+        Json.allowOnly(
+                body, TEMPLATES, "match_mapping_type", "match", "unmatch", "path_match", "path_unmatch", "mapping");
+        Function<String, List<String>> patterns = key -> Json.texts(body.path(key), key);
+        List<String> kinds = patterns.apply("match_mapping_type");
+        if (!KINDS_OF_VALUES.containsAll(kinds)) {
+            throw refusal("match_mapping_type", kinds, TEMPLATES);
+        } else if (Stream.of("{name}", "{dynamic_type}").anyMatch(body.toString()::contains)) {
+            throw refusal("mapping", "{name} or {dynamic_type}", TEMPLATES);
+        }
+        MappingJson parsed = new MappingJson(Mapping.EMPTY);
+        parsed.addField(DynamicTemplate.STAND_IN, Json.asObject(body.path("mapping"), TEMPLATES), Map.of());
+        IndexRules.checkFields(new DocumentParser(new Mapping(parsed.fields)).mapping());
+        return new DynamicTemplate(
+                named.toString(),
+                new DynamicTemplate.Patterns(kinds, List.of()),
+                new DynamicTemplate.Patterns(patterns.apply("match"), patterns.apply("unmatch")),
+                new DynamicTemplate.Patterns(patterns.apply("path_match"), patterns.apply("path_unmatch")),
+                parsed.fields);
     }
 
     private void addObject(String path, ObjectNode object) {
@@ -279,6 +329,9 @@ final class MappingJson {
         if (!mapping.meta().isEmpty()) {
             root.putRawValue("_meta", new RawValue(mapping.meta()));
         }
+        mapping.templates()
+                .orElse(List.of())
+                .forEach(template -> root.withArrayProperty(TEMPLATES).addRawValue(new RawValue(template.json())));
         mapping.dynamic().forEach((path, dynamic) -> {
             ObjectNode object = nodeAt(root, path).put("dynamic", name(dynamic));
             if (dynamic != Mapping.Dynamic.FALSE && !mapping.wasAlwaysDynamicAt(path)) {

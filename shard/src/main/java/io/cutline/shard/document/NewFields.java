@@ -123,6 +123,11 @@ public final class NewFields {
                 if (!nested.contains(path)
                         && isOpen(found.get(path), json)
                         && mapping.dynamicAt(path) == Mapping.Dynamic.TRUE) {
+                    if (found.containsKey(path)) {
+                        found.values()
+                                .removeIf(field -> field.has(FieldOption.SUB_FIELD)
+                                        && field.path().equals(path));
+                    }
                     fieldsFor(json, path, inArray)
                             .forEach(field ->
                                     found.put(field.name(), Table.checked(field.within(mapping.nestingAt(path)))));
@@ -140,7 +145,24 @@ public final class NewFields {
         return soFar == null || (soFar.type() == FieldType.LONG && json.hasToken(JsonToken.VALUE_NUMBER_FLOAT));
     }
 
-    private static List<Mapping.Field> fieldsFor(JsonParser json, String path, boolean inArray) throws IOException {
+    private List<Mapping.Field> fieldsFor(JsonParser json, String path, boolean inArray) throws IOException {
+        List<Mapping.Field> usual = usualFieldsFor(json, path, inArray);
+        String kind = switch (usual.getFirst().type()) {
+            case LONG -> "long";
+            case FLOAT -> "double";
+            case BOOLEAN -> "boolean";
+            case DATE -> "date";
+            default -> "string";
+        };
+        return mapping.templates().orElse(List.of()).stream()
+                .filter(template -> template.appliesTo(path, kind))
+                .findFirst()
+                .map(template -> template.fieldsAt(path, inArray))
+                .orElse(usual);
+    }
+
+    private static List<Mapping.Field> usualFieldsFor(JsonParser json, String path, boolean inArray)
+            throws IOException {
         Map<FieldOption, String> options = new EnumMap<>(Map.of(FieldOption.COERCE, ""));
         if (inArray) {
             options.put(FieldOption.ARRAY, "");

@@ -1,9 +1,9 @@
 package io.cutline.shard.scan;
-import java.util.Arrays;
 
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Postings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 

@@ -1,12 +1,13 @@
 package io.cutline.shard.scan;
+
 import io.cutline.core.expr.SortKey;
-import io.cutline.shard.column.SharedField;
-import io.cutline.core.memory.Reservation;
-import io.cutline.shard.column.Codes;
-import java.util.BitSet;
-import io.cutline.shard.column.Dictionary;
 import io.cutline.core.expr.value.Values;
+import io.cutline.core.memory.Reservation;
 import io.cutline.shard.Scanner;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.Dictionary;
+import io.cutline.shard.column.SharedField;
+import java.util.BitSet;
 
 /** For a sort by a keyword. Its codes have no order, but a bound only tightens, so a code that has once been beyond it stays so. */
 final class TextBound implements Scan.Sieve, AutoCloseable {

@@ -18,7 +18,9 @@ import io.cutline.core.memory.MemoryUse;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.Write;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,11 +28,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a scan touches, and what it keeps in memory. Whether its answers are right is the property test's business. */
@@ -160,6 +164,34 @@ class ScanCostTest {
                 assertThat(visited(one, OneShard.spec(Expr.TRUE), Optional.of(key), new Scans.Top(key, 100)))
                         .isLessThan(300);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aSortByAKeywordIsSparedTheRowsBeyondItsBound(boolean descending, boolean nullsFirst) throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            for (int part = 0; part < 3; part++) {
+                one.shard.commit();
+                // Later ids come first, so a row that ties with the bound is wanted.
+                one.apply(IntStream.range(part * ROWS / 2, (part + 1) * ROWS / 2)
+                        .<Write>mapToObj(n -> new Write.Index(
+                                "d" + (999_999 - n),
+                                (n % 9_000 == 0 ? "{}" : "{\"key\": \"k" + n % 1_000 + "\"}")
+                                        .getBytes(StandardCharsets.UTF_8),
+                                Optional.empty()))
+                        .toList());
+            }
+            SortKey key = new SortKey(1, descending, nullsFirst);
+            Scans.Top top = new Scans.Top(key, 40);
+            visited(one, OneShard.spec(Expr.TRUE), Optional.of(key), top);
+
+            assertThat(top.rows)
+                    .isEqualTo(one.rows(OneShard.spec(Expr.TRUE), one.shard.maxSeqNo()).stream()
+                            .sorted(Scans.order(key))
+                            .limit(40)
+                            .toList());
+            assertThat(top.offered).isLessThan(ROWS / 2);
         }
     }
 

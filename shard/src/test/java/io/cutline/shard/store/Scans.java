@@ -104,6 +104,7 @@ final class Scans {
     /** Keeps the first rows in an order, and tells the scan its bound. */
     static final class Top implements Scanner.Rows {
         final List<List<Object>> rows = new ArrayList<>();
+        int offered;
         private final SortKey key;
         private final int limit;
 
@@ -115,6 +116,7 @@ final class Scans {
         @Override
         public boolean accept(Batch batch) {
             rows.addAll(boxed(batch));
+            offered += batch.rows();
             rows.sort(order(key));
             rows.subList(Math.min(limit, rows.size()), rows.size()).clear();
             return true;

@@ -27,6 +27,10 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.OtherClocks;
+import io.cutline.net.state.SavedViews;
+import io.cutline.net.state.ViewChange;
+import io.cutline.shard.slab.Wanted;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -117,6 +121,12 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
         return new SqlService(this, this, this, this, this, () -> now);
     }
 
+    CompletableFuture<Void> changeViews(List<ViewChange> changes) {
+        agreed = SavedViews.change(agreed, changes).withVersion(agreed.version() + 1);
+        known = catalogLags ? known : agreed;
+        return CompletableFuture.completedFuture(null);
+    }
+
     void create(String name, String fields) {
         put(name, new UUID(0, agreed.version()), fields);
     }
@@ -151,7 +161,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
     private void change(Consumer<Map<String, IndexInfo>> edit) {
         Map<String, IndexInfo> indices = new TreeMap<>(agreed.indices());
         edit.accept(indices);
-        agreed = new ClusterState(agreed.version() + 1, Map.of(), indices);
+        agreed = new ClusterState(agreed.version() + 1, Map.of(), indices).withViews(agreed.views());
         known = catalogLags ? known : agreed;
     }
 

@@ -1,18 +1,19 @@
 package io.cutline.core.expr.eval;
-import io.cutline.core.expr.value.Zone;
-import io.cutline.core.data.Vector;
-import io.cutline.core.expr.value.Unit;
-import io.cutline.core.data.Type;
-import java.util.Optional;
-import io.cutline.core.expr.Op;
-import io.cutline.core.data.LongVector;
-import java.util.function.LongUnaryOperator;
-import java.util.List;
-import io.cutline.core.data.Interval;
-import io.cutline.core.expr.Expr;
+
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.data.Interval;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Times;
+import io.cutline.core.expr.value.Unit;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.core.expr.value.Zones;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 
 /** A function of one time, whose other arguments are literals. It boxes no value. */
 record OfTime(Node time, Type type, LongUnaryOperator function) implements Node {
@@ -27,11 +28,19 @@ record OfTime(Node time, Type type, LongUnaryOperator function) implements Node 
     private static Optional<LongUnaryOperator> unboxed(Expr.Call call) {
         if (call.op() == Op.EPOCH_MS) {
             return Optional.of(Times::epochMillis);
-        } else if (call.op() == Op.DATE_BIN && literal(call, 0) instanceof Interval stride && literal(call, 2) instanceof Long origin) {
-            return zoneAt(call, 3).map(zone -> zone.isUtc() ? time -> Times.bin(stride, time, origin) : time -> zone.bin(stride, time, origin));
+        } else if (call.op() == Op.DATE_BIN
+                && literal(call, 0) instanceof Interval stride
+                && literal(call, 2) instanceof Long origin) {
+            return zoneAt(call, 3)
+                    .map(zone -> zone.isUtc()
+                            ? time -> Times.bin(stride, time, origin)
+                            : time -> zone.bin(stride, time, origin));
         } else if (call.op() == Op.DATE_TRUNC && call.type().isTimestamp() && literal(call, 0) instanceof String name) {
-            return Unit.find(name).flatMap(unit -> zoneAt(call, 2)
-                    .map(zone -> zone.isUtc() ? time -> Times.truncate(unit, time) : time -> zone.truncate(unit, time)));
+            return Unit.find(name)
+                    .flatMap(unit -> zoneAt(call, 2)
+                            .map(zone -> zone.isUtc()
+                                    ? time -> Times.truncate(unit, time)
+                                    : time -> zone.truncate(unit, time)));
         }
         return Optional.empty();
     }

@@ -36,9 +36,10 @@ final class TimeFunctions {
                         : withZone(call, 0, zone -> a -> zone.toInstant(a.whole(1)));
             case CAST_IN_ZONE ->
                 withZone(call, 1, zone -> a -> Casts.cast(a.get(0), call.arg(0).type(), call.type(), zone));
-            case DATE_BIN -> call.args().size() == 4
-                    ? withZone(call, 3, zone -> a -> zone.bin(a.interval(0), a.whole(1), a.whole(2)))
-                    : a -> Times.bin(a.interval(0), a.whole(1), a.whole(2));
+            case DATE_BIN ->
+                call.args().size() == 4
+                        ? withZone(call, 3, zone -> a -> zone.bin(a.interval(0), a.whole(1), a.whole(2)))
+                        : a -> Times.bin(a.interval(0), a.whole(1), a.whole(2));
             case AGE -> inZone(call, zone -> a -> Times.age(a.whole(0), a.whole(1), zone));
             case PARSE_TIME -> inZone(call, zone -> a -> TimeReader.read(template(a), a.text(0), call.type(), zone));
             case TO_CHAR ->

@@ -1,10 +1,10 @@
 package io.cutline.core.expr.value;
-import java.time.zone.ZoneRules;
-import java.util.function.LongUnaryOperator;
-import java.time.Instant;
 
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.time.Instant;
 import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongUnaryOperator;
 
 /** A region's seconds east of Greenwich, at each second since 1970. It remembers them for spans of three days. Thread-safe. */
 final class RegionOffsets implements LongUnaryOperator {

@@ -1,5 +1,4 @@
 package io.cutline.core.expr.value;
-import java.util.concurrent.ConcurrentHashMap;
 
 import static io.cutline.core.expr.value.Intervals.SECOND;
 
@@ -15,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
