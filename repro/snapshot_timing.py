@@ -11,6 +11,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections import Counter
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -19,6 +20,7 @@ CUTLINE = Path(__file__).resolve().parent.parent / "bin/cutline"
 SNAPSHOT = "/_snapshot/timing/whole"
 WAIT = "?wait_for_completion=true"
 QUIET_SECONDS = 8
+SLOW_MS = 250
 
 
 class Phase(NamedTuple):
@@ -40,22 +42,23 @@ class Cluster:
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
             return json.load(answer)
 
-    def one_round(self) -> list[Phase]:
+    def one_round(self, snapshots: int) -> list[Phase]:
         """The megabytes are the mean of the nodes'."""
         times = [time.time()]
         time.sleep(QUIET_SECONDS)
         times.append(time.time())
-        self.send("PUT", SNAPSHOT + WAIT, {"incremental": False})
+        for number in range(snapshots):
+            self.send("PUT", f"{SNAPSHOT}{number}{WAIT}", {"incremental": False})
         times.append(time.time())
         renaming = {"rename_pattern": "(.+)", "rename_replacement": "restored_$1"}
-        indices = self.send("POST", f"{SNAPSHOT}/_restore{WAIT}", renaming)["snapshot"]["indices"]
+        indices = self.send("POST", f"{SNAPSHOT}0/_restore{WAIT}", renaming)["snapshot"]["indices"]
         times.append(time.time())
-        stats = self.send("GET", f"{SNAPSHOT}/_status")["snapshots"][0]["stats"]
+        stats = self.send("GET", f"{SNAPSHOT}0/_status")["snapshots"][0]["stats"]
         for index in indices:
             self.send("DELETE", f"/{index}")
-        self.send("DELETE", SNAPSHOT)
+        self.send("DELETE", f"{SNAPSHOT}*")
         times.append(time.time())
-        sent = stats["total"]["size_in_bytes"] / 1e6 / len(self.nodes)
+        sent = snapshots * stats["total"]["size_in_bytes"] / 1e6 / len(self.nodes)
         sizes = {"quiet": 0, "snapshot": sent, "restore": sent * min(3, len(self.nodes)), "delete": 0}
         return [Phase(kind, times[i], times[i + 1], size) for i, (kind, size) in enumerate(sizes.items())]
 
@@ -79,12 +82,29 @@ def report(phases: list[Phase], samples: Path, origin: float) -> None:
         )
 
 
+def report_slow_seconds(phases: list[Phase], samples: Path, origin: float) -> None:
+    with samples.open() as file:
+        times = [float(row["planned_ms"]) / 1000 for row in csv.DictReader(file) if float(row["took_ms"]) > SLOW_MS]
+    slow = Counter(int(origin + at) for at in times if at >= 0)
+    for second, count in sorted(slow.most_common(6)):
+        kind = next(
+            (
+                f"{second - phase.start:.0f} s into {phase.kind}"
+                for phase in phases
+                if phase.start <= second < phase.end
+            ),
+            "outside",
+        )
+        print(f"{datetime.fromtimestamp(second, UTC):%H:%M:%S}, {kind}: {count} requests over {SLOW_MS} ms")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--repository", type=json.loads, default={"type": "fs", "settings": {"location": "timing"}})
     parser.add_argument("--warmup", type=int, default=60)
     parser.add_argument("--duration", type=int, default=90)
+    parser.add_argument("--snapshots", type=int, default=3, help="how many in a row, to stand for a larger one")
     options, others = parser.parse_known_args()
     cluster = Cluster(options.folder)
     cluster.send("PUT", "/_snapshot/timing", options.repository)
@@ -106,8 +126,9 @@ def main() -> None:
         with subprocess.Popen(command):
             time.sleep(origin - time.time())
             while time.time() < origin + options.duration - QUIET_SECONDS:
-                phases += cluster.one_round()
+                phases += cluster.one_round(options.snapshots)
         report(phases, samples, origin)
+        report_slow_seconds(phases, samples, origin)
 
 
 if __name__ == "__main__":

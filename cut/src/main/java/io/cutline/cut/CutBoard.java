@@ -7,6 +7,7 @@ import io.cutline.net.state.Catalog;
 import io.cutline.net.state.CutIds;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.shard.slab.Wanted;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -170,6 +171,7 @@ final class CutBoard implements Cuts {
             Optional<DatedCut> found = find(waiter);
             Optional<IndexInfo> damaged = withLostWrites(waiter.wanted().indices());
             Optional<IndexInfo> deleted = deletedAmong(waiter.wanted().indices());
+            Optional<IndexInfo> restoring = restoringAmong(waiter.wanted().indices());
             if (found.isPresent()) {
                 Lease lease = new Lease(found.get());
                 if (!waiter.lease().complete(lease)) {
@@ -181,6 +183,8 @@ final class CutBoard implements Cuts {
                 waiter.lease()
                         .completeExceptionally(ErrorCode.CUT_UNAVAILABLE.error(
                                 "index [", deleted.get().name(), "] was deleted"));
+            } else if (restoring.isPresent()) {
+                waiter.lease().completeExceptionally(restoring.get().notOpen());
             } else if (damaged.isPresent()) {
                 waiter.lease().completeExceptionally(lossIn(damaged.get()));
             } else if (now - waiter.sinceNanos() > patienceFor(waiter.wanted()).toNanos()) {
@@ -189,6 +193,13 @@ final class CutBoard implements Cuts {
                 waiters.add(waiter);
             }
         }
+    }
+
+    private Optional<IndexInfo> restoringAmong(List<IndexInfo> indices) {
+        return indices.stream()
+                .flatMap(index -> catalog.state().index(index.name()).stream())
+                .filter(index -> index.restoring().isPresent())
+                .findFirst();
     }
 
     private Optional<IndexInfo> deletedAmong(List<IndexInfo> indices) {
