@@ -65,7 +65,7 @@ public final class ColumnsReader extends DocValuesProducer {
         return new ColumnValues() {
             @Override
             Walk walk() throws IOException {
-                return presence.new Walk();
+                return presence.walk();
             }
 
             @Override

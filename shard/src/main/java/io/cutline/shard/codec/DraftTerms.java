@@ -160,7 +160,7 @@ final class DraftTerms extends Terms {
 
         @Override
         public long cost() {
-            return end - next;
+            return (long) end - next;
         }
 
         @Override

@@ -35,14 +35,18 @@ record Presence(IndexInput file, int count, int first, long start, long length, 
         return new Presence(file, in.readVInt(), in.readVInt(), in.readVLong(), in.readVLong(), in.readVInt());
     }
 
+    ColumnValues.Walk walk() throws IOException {
+        return new Cursor();
+    }
+
     /** In a stretch it may also go back. */
-    final class Walk implements ColumnValues.Walk {
+    private final class Cursor implements ColumnValues.Walk {
         /** Null for a stretch. */
         private final IndexedDISI set;
 
         private int entry = -1;
 
-        Walk() throws IOException {
+        Cursor() throws IOException {
             set = length == 0
                     ? null
                     : new IndexedDISI(file, start, length, jumps, IndexedDISI.DEFAULT_DENSE_RANK_POWER, count);

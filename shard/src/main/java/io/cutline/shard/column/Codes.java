@@ -74,12 +74,17 @@ public final class Codes implements CodeReader {
             widest |= mins[block] < maxes[block] ? whole.steps(maxes[block] - mins[block]) : 0;
         }
         int blockBits = Packing.bitsFor(widest);
-        if (dictionary == null && whole.table() == null && blockBits < whole.bits() - whole.bits() / 8) {
-            IntToLongFunction fromBlock = row -> isNull(row) ? 0 : whole.steps(get(row) - mins[row / BLOCK_ROWS]);
-            return new Codes(this, PackedArray.of(size, blockBits, fromBlock), whole, true);
-        }
-        IntToLongFunction fromBase = row -> isNull(row) ? 0 : whole.encode(get(row));
-        return new Codes(this, PackedArray.of(size, whole.bits(), fromBase), whole, false);
+        boolean fromBlocks = dictionary == null && whole.table() == null && blockBits < whole.bits() - whole.bits() / 8;
+        PackedArray all = PackedArray.of(size, fromBlocks ? blockBits : whole.bits(), (first, count, into) -> {
+            readFrom(first, count, into);
+            long nulls = nullsByBlock == null ? 0 : nullsByBlock[first / BLOCK_ROWS];
+            long lowest = mins[first / BLOCK_ROWS];
+            for (int i = 0; i < count; i++) {
+                into[i] =
+                        (nulls >>> i & 1) != 0 ? 0 : fromBlocks ? whole.steps(into[i] - lowest) : whole.encode(into[i]);
+            }
+        });
+        return new Codes(this, all, whole, fromBlocks);
     }
 
     /** Has the builder make room for all these codes. */
@@ -285,6 +290,56 @@ public final class Codes implements CodeReader {
             max = Math.max(max, code);
         }
 
+        /** As {@link #add} for each of a block's worth, or {@link #addNull} where a bit is set. */
+        public void addAll(long[] codes, long nulls, int count) {
+            long lowest = Long.MAX_VALUE;
+            long highest = Long.MIN_VALUE;
+            for (int i = 0; i < count; i++) {
+                if ((nulls >>> i & 1) == 0) {
+                    lowest = Math.min(lowest, codes[i]);
+                    highest = Math.max(highest, codes[i]);
+                }
+            }
+            boolean fit = narrow == null
+                    || (lowest - base == (int) (lowest - base)
+                            && highest - base == (int) (highest - base)
+                            && highest - lowest >= 0);
+            if (size % BLOCK_ROWS == 0 && count == BLOCK_ROWS && min <= max && fit && size + count <= capacity()) {
+                addBlock(codes, nulls, lowest, highest);
+                return;
+            }
+            for (int i = 0; i < count; i++) {
+                if ((nulls >>> i & 1) == 0) {
+                    add(codes[i]);
+                } else {
+                    addNull();
+                }
+            }
+        }
+
+        private void addBlock(long[] codes, long nulls, long lowest, long highest) {
+            for (int i = 0; i < BLOCK_ROWS; i++) {
+                long present = (nulls >>> i & 1) - 1;
+                if (narrow != null) {
+                    narrow[size + i] = (int) ((codes[i] - base) & present);
+                } else {
+                    wide[size + i] = codes[i] & present;
+                }
+            }
+            int block = size / BLOCK_ROWS;
+            nullsByBlock[block] = nulls;
+            anyNull |= nulls != 0;
+            mins[block] = lowest;
+            maxes[block] = highest;
+            min = Math.min(min, lowest);
+            max = Math.max(max, highest);
+            size += BLOCK_ROWS;
+        }
+
+        private int capacity() {
+            return narrow != null ? narrow.length : wide.length;
+        }
+
         /** Adds a boxed value or NULL. False if it is a keyword for which the dictionary has no room. */
         public boolean addValue(Object value) {
             switch (value) {
@@ -321,7 +376,7 @@ public final class Codes implements CodeReader {
         }
 
         private int nextBlock() {
-            if (size == (narrow != null ? narrow.length : wide.length)) {
+            if (size == capacity()) {
                 grow(size + size / 2 + BLOCK_ROWS);
             }
             return size / BLOCK_ROWS;

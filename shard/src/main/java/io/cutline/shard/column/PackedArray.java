@@ -1,7 +1,6 @@
 package io.cutline.shard.column;
 
 import java.nio.ByteBuffer;
-import java.util.function.IntToLongFunction;
 import org.apache.lucene.util.BitUtil;
 
 /** Unsigned numbers of one width in bits, side by side, on the heap or in an {@link OffHeapCache}. One load reads any of them. Immutable. */
@@ -21,14 +20,29 @@ final class PackedArray {
         this.offHeap = offHeap;
     }
 
-    static PackedArray of(int size, int leastBits, IntToLongFunction values) {
+    interface Blocks {
+        /** Writes the numbers of the block of {@link Codes#BLOCK_ROWS} that starts here. */
+        void read(int first, int count, long[] into);
+    }
+
+    static PackedArray of(int size, int leastBits, Blocks values) {
         int bits = leastBits > WIDEST_UNALIGNED ? Long.SIZE : leastBits;
         byte[] bytes = new byte[Math.toIntExact((long) size * bits / Byte.SIZE + 2 * Long.BYTES)];
+        long[] block = new long[Codes.BLOCK_ROWS];
+        for (int first = 0; first < size && bits > 0; first += block.length) {
+            int count = Math.min(block.length, size - first);
+            values.read(first, count, block);
+            pack(block, count, bits, bytes, first / Byte.SIZE * bits);
+        }
+        return new PackedArray(bits, bytes, null);
+    }
+
+    private static void pack(long[] values, int count, int bits, byte[] bytes, int from) {
         long word = 0;
         int used = 0;
-        int at = 0;
-        for (int i = 0; i < size && bits > 0; i++) {
-            long value = values.applyAsLong(i);
+        int at = from;
+        for (int i = 0; i < count; i++) {
+            long value = values[i];
             assert Packing.bitsFor(value) <= bits;
             word |= value << used;
             used += bits;
@@ -40,7 +54,6 @@ final class PackedArray {
             }
         }
         BitUtil.VH_LE_LONG.set(bytes, at, word);
-        return new PackedArray(bits, bytes, null);
     }
 
     long get(int index) {

@@ -35,7 +35,11 @@ public final class SortedPostings extends Postings {
             }
         }
         starts.add(count);
-        PackedArray sortedRows = PackedArray.of(count, Packing.bitsFor(column.size()), i -> rows[i]);
+        PackedArray sortedRows = PackedArray.of(count, Packing.bitsFor(column.size()), (first, some, into) -> {
+            for (int i = 0; i < some; i++) {
+                into[i] = rows[first + i];
+            }
+        });
         return new SortedPostings(keys.pack(), column.size(), column.dictionary(), starts.pack(), sortedRows);
     }
 

@@ -430,12 +430,29 @@ public final class Segment extends Part {
     }
 
     private void loadNumbers(NumericDocValues values, Codes.Builder into) throws IOException {
-        for (int row = into.size(); row < rows; row++) {
-            if (values.advanceExact(row)) {
-                into.add(values.longValue());
-            } else {
-                into.addNull();
+        loadBlocks(into, (first, count, codes) -> {
+            long nulls = 0;
+            for (int i = 0; i < count; i++) {
+                if (values.advanceExact(first + i)) {
+                    codes[i] = values.longValue();
+                } else {
+                    nulls |= 1L << i;
+                }
             }
+            return nulls;
+        });
+    }
+
+    private interface Blocks {
+        /** Writes the codes of some rows, and gives a bit for each that is NULL. */
+        long read(int first, int count, long[] codes) throws IOException;
+    }
+
+    private void loadBlocks(Codes.Builder into, Blocks blocks) throws IOException {
+        long[] codes = new long[Codes.BLOCK_ROWS];
+        for (int first = into.size(); first < rows; first = into.size()) {
+            int count = Math.min(rows - first, codes.length - first % codes.length);
+            into.addAll(codes, blocks.read(first, count, codes), count);
         }
     }
 
@@ -445,13 +462,19 @@ public final class Segment extends Part {
         if (!into.dictionary().internAll(values.termsEnum(), codes)) {
             return false;
         }
-        for (int row = into.size(); row < rows; row++) {
-            if (values.advanceExact(row)) {
-                into.add(codes[values.ordValue()]);
-            } else {
-                into.addNull();
+        loadBlocks(into, (first, count, some) -> {
+            long nulls = 0;
+            for (int i = 0; i < count; i++) {
+                boolean present = values.advanceExact(first + i);
+                some[i] = present ? values.ordValue() : 0;
+                nulls |= present ? 0 : 1L << i;
             }
-        }
+            // In a loop of its own, so that the cache misses overlap.
+            for (int i = 0; i < count && codes.length > 0; i++) {
+                some[i] = codes[(int) some[i]];
+            }
+            return nulls;
+        });
         return true;
     }
 
