@@ -57,10 +57,10 @@ public final class ReadAhead {
 
     private void askUpTo(long end) throws IOException {
         for (; askedTo < end; askedTo += BYTES_AT_ONCE) {
-            if (MMapDirectory.supportsMadvise()
-                    && file instanceof MemorySegmentAccessInput mapped
-                    && mapped.segmentSliceOrNull(askedTo, Math.min(BYTES_AT_ONCE, file.length() - askedTo))
-                            instanceof MemorySegment pages) {
+            MemorySegment pages = file instanceof MemorySegmentAccessInput mapped
+                    ? mapped.segmentSliceOrNull(askedTo, Math.min(BYTES_AT_ONCE, file.length() - askedTo))
+                    : null;
+            if (pages != null && MMapDirectory.supportsMadvise()) {
                 Libc.call(Libc.MADVISE, pages, pages.byteSize(), MADV_WILLNEED);
             }
         }
