@@ -48,9 +48,9 @@ final class Renewal {
     /** How long to wait after the next epoch that this replica fails to keep. Each costs every other node too. */
     private long ticksAfterLoss = LEAST_TICKS;
 
-    // The epoch that it wants to replace, or 0, and since when.
+    // The epoch that it wants to replace, or 0, and for how long it has.
     private long wornEpoch;
-    private long wornAtTick;
+    private long wornTicks;
 
     Renewal(ShardNumberings shard, Column key, Room room) {
         this.shard = shard;
@@ -136,14 +136,16 @@ final class Renewal {
     /**
      * A burst of writes or a change of filters wears all an index's shards at once, on nodes that know nothing of one another. So
      * each waits as long as those before it need, unless writes come so fast that it might lose its numbers meanwhile.
+     * Workers hear of an epoch only with joins, so a time without any does not count.
      */
     private boolean hasItsTurn(Epoch epoch, PartsReader reader) {
         if (wornEpoch != epoch.number()) {
             wornEpoch = epoch.number();
-            wornAtTick = room.tick();
+            wornTicks = 0;
         }
+        boolean isHeard = room.tick() - askedAtTick <= ShardNumberings.TICKS_OF_NOTICE;
         long rows = shard.shard().count();
-        return room.tick() - wornAtTick >= shard.shard().settings().shard() * rows / RENEWED_ROWS_PER_TICK
+        return (isHeard && wornTicks++ >= shard.shard().settings().shard() * rows / RENEWED_ROWS_PER_TICK)
                 || reader.seqNo() - epoch.seqNo() >= Numbering.mostWrites(rows) / 2;
     }
 

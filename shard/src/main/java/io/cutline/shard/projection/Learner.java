@@ -50,6 +50,9 @@ public final class Learner {
     /** A join waits to learn this many, which takes less than to run it by its keys. */
     private static final int MOST_AWAITED_NUMBERS = 1 << 20;
 
+    /** So many numbers of a new epoch are learnt from the one before in the time that it takes to learn one key. */
+    private static final int PERMUTED_PER_SPELLED = 16;
+
     private static final Duration MOST_WAIT = Duration.ofSeconds(1);
 
     /** Replicas change to a new epoch at about the same time, and one that is asked for within so many ticks of the last is in use. */
@@ -215,10 +218,18 @@ public final class Learner {
             List<LearntNumbers> learnt, List<Extent> extents, boolean patient) {
         long lacking = 0;
         for (int i = 0; round != null && i < extents.size(); i++) {
-            lacking +=
+            int more =
                     Math.max(0, extents.get(i).count() - learnt.get(i).known().count());
+            lacking += more > FEW_NUMBERS && followsAKnownEpoch(learnt.get(i)) ? more / PERMUTED_PER_SPELLED : more;
         }
         return lacking > 0 && (patient || lacking <= MOST_AWAITED_NUMBERS) ? round : null;
+    }
+
+    private boolean followsAKnownEpoch(LearntNumbers numbers) {
+        List<Lesson> ofShard = byShard.get(numbers.name().shard());
+        return ofShard.stream()
+                .anyMatch(lesson -> lesson.numbers.equals(numbers)
+                        && question(lesson, ofShard).previous() != null);
     }
 
     private void learnAll() {

@@ -456,8 +456,10 @@ class NumberingTest {
         assertThat(scanFor(40, Column.ID, n(Op.EQ, 1))).hasSize(1);
 
         apply(3000, i -> document("d" + i, "k", i % 3));
-        assertThat(scanFor(45, Column.ID, n(Op.EQ, 1))).isEmpty();
-        assertThat(scanFor(10, Column.ID, n(Op.EQ, 1))).hasSize(1);
+        assertThat(scanFor(30, Column.ID, n(Op.EQ, 1))).isEmpty();
+        copy.pass(100);
+        assertThat(proposals).isEmpty();
+        assertThat(scanFor(20, Column.ID, n(Op.EQ, 1))).hasSize(1);
     }
 
     private int bytesOf(Expr filter) {
