@@ -68,6 +68,7 @@ public final class ColumnCache {
     /** Whether columns have ever outgrown {@link #SPARE_SHARE}. For the thread that sweeps. */
     private boolean crowded;
 
+    private volatile long withheldBytes;
     private volatile long vacatedAtTick = -TICKS_VACATED;
 
     private record FieldName(UUID index, Column column) {}
@@ -190,7 +191,19 @@ public final class ColumnCache {
 
     /** With their translations. */
     public long dictionaryBytes() {
-        return dictionaryBudgetBytes - dictionaryRoomBytes.get();
+        return Math.max(0, dictionaryBudgetBytes - withheldBytes - dictionaryRoomBytes.get());
+    }
+
+    /**
+     * Says whether dictionaries must share their room with all else that no query can take back. For one thread.
+     *
+     * @return whether they then take too much
+     */
+    public boolean shareDictionaryRoom(boolean shares) {
+        long bytes = shares ? Math.clamp(projectionBytes.get() - lentBytes.get(), 0, dictionaryBudgetBytes / 2) : 0;
+        dictionaryRoomBytes.addAndGet(withheldBytes - bytes);
+        withheldBytes = bytes;
+        return shares && dictionaryRoomBytes.get() < 0;
     }
 
     /** For what they keep on the heap. Columns leave it in their favour. */

@@ -55,7 +55,7 @@ public final class Dictionary implements TextDictionary {
     @SuppressWarnings("unused")
     private int fetchedSlots;
 
-    private long bytes;
+    private volatile long bytes;
     private boolean retired;
     private volatile long entitledBytes;
 
@@ -69,13 +69,13 @@ public final class Dictionary implements TextDictionary {
         entitledBytes = mostBytes;
     }
 
-    public synchronized long bytes() {
+    public long bytes() {
         return bytes;
     }
 
     private synchronized void charge(long more) {
         if (!retired) {
-            bytes += more;
+            bytes = bytes() + more;
             roomBytes.addAndGet(-more);
         }
     }

@@ -157,6 +157,14 @@ final class Demand {
         scansSinceBuild.incrementAndGet();
     }
 
+    /** With the keys of a join index, and what it has learnt of them. */
+    long heapBytes() {
+        return keeper.projection().map(Projection::heapBytes).orElse(0L)
+                + Stream.concat(Stream.ofNullable(learner), wanted.links().stream())
+                        .mapToLong(Learner::heapBytesWithKeys)
+                        .sum();
+    }
+
     ProjectionState state(long savedBytes) {
         List<Column> held = keeper.projection().stream()
                 .flatMap(kept -> kept.members().stream().limit(1))
@@ -179,11 +187,7 @@ final class Demand {
                         .filter(column -> !held.contains(column))
                         .toList(),
                 keeper.offHeapBytes(),
-                keeper.projection().map(Projection::heapBytes).orElse(0L)
-                        + Stream.concat(Stream.ofNullable(learner), wanted.links().stream())
-                                .mapToLong(Learner::heapBytes)
-                                .sum()
-                        + (key.dictionary() == null ? 0 : key.dictionary().bytes()),
+                heapBytes(),
                 learner == null ? 0 : savedBytes,
                 learner != null && learner.isFull() ? Optional.of("has no heap for its keys") : keeper.problem());
     }

@@ -457,4 +457,8 @@ public final class Learner {
                 + (link == null ? 0 : link.homes().heapBytes())
                 + lessons().mapToLong(LearntNumbers::bytes).sum();
     }
+
+    long heapBytesWithKeys() {
+        return heapBytes() + (ids.dictionary() == null ? 0 : ids.dictionary().bytes());
+    }
 }

@@ -21,7 +21,7 @@ record Precedence(
     private static final int EVICTED_SHARE = 64;
 
     private static final int HEAP_SHARE = 3;
-    private static final int TICKS_WITHOUT_HEAP = 60;
+    static final int TICKS_WITHOUT_HEAP = 60;
 
     /** Drops the largest projection that is idle or, for a join index, that has no origin. False if there is none worth dropping. */
     boolean evict(boolean forJoin) {
@@ -66,28 +66,38 @@ record Precedence(
                 || joined.stream().anyMatch(demand -> demand.reads(field) && !demand.learner.isFull());
     }
 
-    /** No query can take their heap back. So all but the large join indices share a part of it, and beyond that the idlest go. */
-    private void boundHeap() {
+    /** No query can take their heap back. So all but the large join indices share a part of it, and beyond that the idlest go. Says whether a join index did. */
+    boolean boundHeap() {
         record Held(Demand demand, long idleTicks, long bytes) {}
         List<Held> all = Stream.concat(joined.stream().filter(index -> !index.isLarge()), plain.stream())
-                .flatMap(demand -> demand.keeper.projection().stream()
-                        .map(kept -> new Held(demand, demand.idleTicks(), kept.heapBytes())))
+                .map(demand -> new Held(demand, demand.idleTicks(), demand.heapBytes()))
+                .filter(held -> held.bytes() > 0)
                 .sorted(Comparator.comparingLong(Held::idleTicks))
                 .toList();
         long bytes = 0;
+        boolean crowded = false;
         for (Held held : all) {
-            if (bytes > 0 && bytes + held.bytes() > workshop.cache().budgetBytes() / HEAP_SHARE) {
+            if (bytes == 0 || bytes + held.bytes() <= workshop.cache().budgetBytes() / HEAP_SHARE) {
+                bytes += held.bytes();
+            } else if (held.demand().learner == null) {
                 held.demand().keeper.rest(TICKS_WITHOUT_HEAP);
                 held.demand().drop();
             } else {
-                bytes += held.bytes();
+                held.demand().forget();
+                learners.remove(held.demand().learner);
+                held.demand().key.learntAt(workshop.tick(), 0);
+                crowded = true;
             }
         }
+        // A large join index is worth more than the queries that its heap would serve.
+        if (workshop.cache().shareDictionaryRoom(joined.stream().noneMatch(Demand::isLarge))) {
+            workshop.cache().replaceLargestDictionary(field -> !isJoined(field));
+        }
+        return crowded;
     }
 
     /** About once a second. */
     void maintain() {
-        boundHeap();
         learners.stream()
                 .filter(learner -> !learner.isFull() && learner.ids().dictionary() != null)
                 .forEach(this::makeRoomFor);

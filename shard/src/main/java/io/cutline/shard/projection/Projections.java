@@ -72,6 +72,10 @@ public final class Projections implements AutoCloseable {
     private volatile NumberSource source;
     private volatile Optional<SavedJoins> saved = Optional.empty();
     private volatile boolean closed;
+
+    /** Until then no further join index is begun, unless it is large. */
+    private volatile long crowdedUntilTick;
+
     private long learntBytes;
 
     /** The parameters are a {@link Workshop}'s. */
@@ -190,6 +194,13 @@ public final class Projections implements AutoCloseable {
         return saved.isPresent() && saved.get().isRestoring(index);
     }
 
+    private boolean isCrowdedOut(UUID index, Joint joint) {
+        return workshop.tick() < crowdedUntilTick
+                && !mode().isForced()
+                && !joined.containsKey(joint)
+                && Workshop.rowsOf(workshop.shardsOf(index)) < workshop.manyRows();
+    }
+
     private boolean mayJoin(UUID index) {
         return mode() != ProjectionMode.OFF
                 && source != null
@@ -258,7 +269,10 @@ public final class Projections implements AutoCloseable {
      */
     public Optional<List<Learnt>> prepare(
             List<ShardReader> readers, Need need, List<IndexJoin> joins, List<SharedField> keys) {
-        if (!mayJoin(indexOf(readers))) {
+        if (!mayJoin(indexOf(readers))
+                || isCrowdedOut(
+                        indexOf(readers),
+                        new Joint(keys.getFirst(), joins.getFirst().origin()))) {
             return Optional.empty();
         }
         List<Learner> all = IntStream.range(0, joins.size())
@@ -375,6 +389,9 @@ public final class Projections implements AutoCloseable {
                     && (earlier.keeper.projection().isEmpty() || demand.keeper.serves())) {
                 earlier.forget();
             }
+        }
+        if (precedence.boundHeap()) {
+            crowdedUntilTick = workshop.tick() + Precedence.TICKS_WITHOUT_HEAP;
         }
         precedence.maintain();
         joined.values().removeIf(demand -> !demand.maintain());

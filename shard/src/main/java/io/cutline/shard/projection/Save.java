@@ -179,8 +179,7 @@ final class Save implements AutoCloseable {
 
     /** About what its files take. Hash tables are not saved. */
     private static long bytesOf(Learner learner) {
-        Dictionary keys = learner.ids().dictionary();
-        return (learner.heapBytes() + (keys == null ? 0 : keys.bytes())) / 4 * 3;
+        return learner.heapBytesWithKeys() / 4 * 3;
     }
 
     private boolean isSaved(Content content) {
