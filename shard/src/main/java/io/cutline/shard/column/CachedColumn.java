@@ -206,7 +206,7 @@ public final class CachedColumn {
         }
         codesBuilder = sealed ? null : builder;
         codes = sealed ? builder.pack() : builder.build();
-        charge();
+        settle();
         return codes;
     }
 
@@ -217,7 +217,7 @@ public final class CachedColumn {
                 postingsBuilder = new ChainedPostings.Builder(column.dictionary());
             }
             postings = codesBuilder == null ? SortedPostings.of(column) : postingsBuilder.catchUp(column);
-            charge();
+            settle();
         }
         return postings;
     }
@@ -260,6 +260,13 @@ public final class CachedColumn {
         codesBuilder = null;
         postingsBuilder = null;
         charge();
+    }
+
+    private void settle() {
+        charge();
+        if (PartColumns.isLarge(source)) {
+            cache.place(this);
+        }
     }
 
     private void charge() {

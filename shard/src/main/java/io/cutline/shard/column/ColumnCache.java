@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 public final class ColumnCache {
     private static final int TICKS_BETWEEN_SWEEPS = 60;
     private static final int TICKS_UNTIL_IDLE = 3600;
-    private static final int TICKS_VACATED = 600;
+    private static final int TICKS_VACATED = 60;
 
     /** Less than one part in this many of the dictionaries' room is next to nothing. */
     private static final int SHORT_SHARE = 256;
@@ -42,6 +42,8 @@ public final class ColumnCache {
 
     /** Columns are built ahead of need only while the cache takes less than one part in this many of the budget. */
     private static final int SPECULATIVE_SHARE = 16;
+
+    private static final int KEPT_SHARE = 8;
 
     private final ChildPool heap;
     private final OffHeapCache offHeapCache;
@@ -68,6 +70,7 @@ public final class ColumnCache {
     /** Whether columns have ever outgrown {@link #SPARE_SHARE}. For the thread that sweeps. */
     private boolean crowded;
 
+    private volatile boolean hasLargeJoinIndex;
     private volatile long withheldBytes;
     private volatile long vacatedAtTick = -TICKS_VACATED;
 
@@ -195,15 +198,20 @@ public final class ColumnCache {
     }
 
     /**
-     * Says whether dictionaries must share their room with all else that no query can take back. For one thread.
+     * Without a large one, dictionaries share their room with all else that no query can take back. For one thread.
      *
      * @return whether they then take too much
      */
-    public boolean shareDictionaryRoom(boolean shares) {
+    public boolean noteJoinIndices(boolean anyLarge) {
+        hasLargeJoinIndex = anyLarge;
+        boolean shares = !anyLarge;
         long bytes = shares ? Math.clamp(projectionBytes.get() - lentBytes.get(), 0, dictionaryBudgetBytes / 2) : 0;
         dictionaryRoomBytes.addAndGet(withheldBytes - bytes);
         withheldBytes = bytes;
-        return shares && dictionaryRoomBytes.get() < 0;
+        return shares
+                ? dictionaryRoomBytes.get() < 0
+                : tick() % TICKS_BETWEEN_SWEEPS == 0
+                        && bytes() - columnBytes.get() > budgetBytes - budgetBytes / SPARE_SHARE;
     }
 
     /** For what they keep on the heap. Columns leave it in their favour. */
@@ -369,6 +377,13 @@ public final class ColumnCache {
         }
     }
 
+    /** The arrays of a large segment leave the heap at once, if a large join index needs that. */
+    void place(CachedColumn column) {
+        if (hasLargeJoinIndex) {
+            column.moveOffHeap(offHeapCache);
+        }
+    }
+
     /** Makes room ahead of need, so that no scan has to. For the background. */
     public void tidy() {
         long allowance = heap.allowanceBytes();
@@ -389,11 +404,15 @@ public final class ColumnCache {
             long dictionaryBytes = dictionaryBytes();
             heap.record(dictionaryBytes - recordedDictionaryBytes);
             recordedDictionaryBytes = dictionaryBytes;
-            if (bytes() > mostBytes) {
+            if (bytes() > mostBytes && columnBytes.get() > keptBytes() / 2) {
                 shrinkTo(mostBytes - allowance / 16, column -> column.moveOffHeap(offHeapCache));
             }
-            if (bytes() > allowance) {
-                shrinkTo(allowance - allowance / 16, CachedColumn::evict);
+            if (bytes() > allowance && !areColumnsFew()) {
+                shrinkTo(allowance - allowance / 16, column -> {
+                    if (!areColumnsFew()) {
+                        column.evict();
+                    }
+                });
             }
         } finally {
             trimming.unlock();
@@ -409,9 +428,18 @@ public final class ColumnCache {
     private void takeOffHeap(CachedColumn column) {
         if (offHeapCache.hasRoomFor(column.bytes())) {
             column.moveOffHeap(offHeapCache);
-        } else {
+        } else if (!areColumnsFew()) {
             column.evict();
         }
+    }
+
+    /** Where a large join index fills the heap, dropping the last columns would free little, and every scan would build them again. */
+    private boolean areColumnsFew() {
+        return columnBytes.get() < keptBytes();
+    }
+
+    private long keptBytes() {
+        return hasLargeJoinIndex ? budgetBytes / KEPT_SHARE : 0;
     }
 
     private void shrinkTo(long goalBytes, Consumer<CachedColumn> shrink) {

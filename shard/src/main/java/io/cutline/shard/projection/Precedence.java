@@ -89,8 +89,7 @@ record Precedence(
                 crowded = true;
             }
         }
-        // A large join index is worth more than the queries that its heap would serve.
-        if (workshop.cache().shareDictionaryRoom(joined.stream().noneMatch(Demand::isLarge))) {
+        if (workshop.cache().noteJoinIndices(joined.stream().anyMatch(Demand::isLarge))) {
             workshop.cache().replaceLargestDictionary(field -> !isJoined(field));
         }
         return crowded;
