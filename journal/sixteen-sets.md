@@ -14,7 +14,7 @@ Most of what follows was **found by reading and arithmetic**, and shown by a sim
 | tags of a `spend`: each slice of origin shards had its own for the 50 categories | 800 | 3,200, so 51,000 partial sums | 50 and 800 |
 | pairs of tags of a `threeway` | 1,024 | 4,096 | 8 |
 | copies of the numbers to fetch for `buyer`, `latest` and `top` | 2 | 16 | each node gets its own |
-| bitmaps of the largest `idle`, into one link | 2 MB | 16 MB | 4 into the coordinator, and 3 into each relay |
+| bitmaps of the largest `idle`, into one link | 0.8 MB | 6.7 MB | 1.7 into the coordinator, and 1.3 into each relay |
 | joins in which some worker must ask what a new number spells | many | nearly all | none, if a worker gets four joins a second |
 | shards renumbered a second, once all are worn | 0.6 | 5 | 0.3 |
 | the estimate of a buyer's orders, where the sample has none | 81,000 | 650,000, which divided each `buyer` among two nodes | 31,000 |
@@ -26,13 +26,17 @@ fails whenever a slice lacks a rare one. Values are compared boxed, since the ha
 Polling would take 3,800 calls a second. A set instead carries the keys of the last quarter to half second, about 2 kB in all. The digest checks them like any others.
 
 **Turns.** The limit on renumbering was each node's, and 48 nodes made it 48 times as high, while every worker has to rewrite every slab. A turn by the wall clock needs shards of equal size, and the index's count of them.
-So shard *n* simply waits *n* times what a shard takes.
+So shard *n* simply waits *n* times what a shard takes. Time without joins does not count. It first did, and with a join every 20 s a worker then missed several epochs' notice, and went by text again and again.
+A join also waits for up to 16 permutations, where it waited for one.
+
+When all filters moved from `country` to `employees`, on one node with 8 real-size shards, the 64 shards took 165 s to follow, and no join was declined. Sets fell from 1,392 kB to 39, and a `spend` from 70 ms to 10. Those by `country` rose from 107 kB to 1,438.
 
 **Relays by bytes.** Four relays send seven copies in a row where the coordinator sent sixteen. They are used above 4 MB in all. That figure assumes a link of 100 to 200 MB/s, and has not been fitted.
 
 ## Choosing replicas
 
 - **One node reads a whole set.** The selector took a scan's cost to be by the shard, so it gave a set's two groups to two replicas, which each walked the same slabs.
+- **Short scans go to one node of a set.** On the eighth, each stage of `latest` asked all six nodes to save a few milliseconds. That would be all 48, so a second node of a set is priced by the number of sets.
 - **A task is overdue by its siblings.** One shape of `spend` varies fifty-fold with its constants. Against the shape's usual time, all sixteen tasks of a heavy one were overdue together, and a light one waited long for a paused node.
   With eight tasks or more, none is overdue until half have answered, and then between 1.5 and 2.5 times their median. A node that leaves a probe unanswered is still left at once. In simulation that costs under 100 ms.
 - **A node without its index is passed over** for five seconds. It used to send a join of under 20,000 keys back to be run by text. The second round of `top` has 576 keys, so one cold node would have sent whole queries of 600,000 that way.
@@ -51,6 +55,9 @@ use nearly half of the 1% that may be slow, whatever else is done.
 ## Other joins
 
 A join on several columns goes by the numbers of one that is nearly unique, and tests the others. Full joins, and outer or anti joins that keep the larger side with nothing to drive them, still go by keys: they need every row, and rows with a NULL key are in no slab.
+
+An export selects its next part while it gives the rows of the last. With 8 real-size shards on five shared cores that took it from 1.1 to 1.2 million rows a second to 1.2 to 1.4, which is within the noise.
+There it fetches a name for every row, and nearly half its CPU is the origins'. The aim of 3 million is not met.
 
 On 256 nodes of one core, with 47,000 orders a set against 60,000 suppliers, join indices cost more than they saved: a p99 of 108 ms against 82. More than 16 workers that each have fewer rows than a small origin therefore get its keys as they are.
 

@@ -17,6 +17,9 @@ final class ReplicaSelector {
     /** Each further node must decode and look up the keys, and is one more that may be slow. So light scans use few. */
     private static final double NEW_NODE_NANOS = 4e6;
 
+    /** That figure suits up to so many sets of replicas. */
+    private static final int FEW_SETS = 2;
+
     /** Small nodes have no core to spare for a second request. */
     private static final double NEW_SMALL_NODE_NANOS = 25e6;
 
@@ -118,8 +121,9 @@ final class ReplicaSelector {
         Split split = choice.split;
         Candidate best = null;
         double least = Double.POSITIVE_INFINITY;
+        double furtherNanos = furtherNodeNanos(choice);
         for (Candidate candidate : choice.candidates) {
-            double cost = cost(split, candidate, splitsLeft);
+            double cost = cost(split, candidate, splitsLeft) + (candidate.given.isEmpty() ? furtherNanos : 0);
             if (cost < least && split.mayAsk(candidate.node, nowNanos)) {
                 best = candidate;
                 least = cost;
@@ -135,6 +139,20 @@ final class ReplicaSelector {
         best.given.add(split);
         best.busyNanos += split.cursors().size() * nanosPerShard;
         return true;
+    }
+
+    /**
+     * What it costs to ask another of a split's nodes where one is asked already. That shortens the scan only if every other set
+     * of nodes does the same, so it costs as many requests as there are sets.
+     */
+    private double furtherNodeNanos(Choice choice) {
+        int sets = candidates.size() / Math.max(1, choice.candidates.size());
+        return sets <= FEW_SETS
+                        || sparing
+                        || choice.split.isRange()
+                        || choice.candidates.stream().allMatch(node -> node.given.isEmpty())
+                ? 0
+                : NEW_NODE_NANOS * (sets - FEW_SETS);
     }
 
     private double cost(Split split, Candidate candidate, int splitsLeft) {

@@ -120,10 +120,10 @@ public record Fragment(
         return numbers.orElse(null) instanceof ByNumbers.Join;
     }
 
-    /** What each worker's page is known to take: a bit for each number, if that is what it gives. Otherwise 0. */
+    /** What each worker's page is known to take: about half a bit for each number, if it gives a bitmap of them. Otherwise 0. */
     public long replyBytes() {
         return readsJoinIndex() && !steps.isEmpty() && steps.getLast() instanceof Step.DistinctPlaces
-                ? numbers.orElseThrow().size() / Byte.SIZE
+                ? numbers.orElseThrow().size() / Byte.SIZE / 2
                 : 0;
     }
 

@@ -55,6 +55,20 @@ class ManySetsTest {
     }
 
     @Test
+    void anyOtherScanGoesToSeveralNodesOfASetOnlyIfItIsLong() {
+        SimulatedScans scans = warmCluster(0);
+        scans.byJoinIndex = false;
+        run(scans, 20);
+        assertThat(requests(scans)).isEqualTo(20 * SETS);
+
+        scans.serviceTime = Duration.ofMillis(500);
+        run(scans, 40);
+        scans.requestsByNode.clear();
+        run(scans, 1);
+        assertThat(requests(scans)).isGreaterThan(SETS * 3 / 2);
+    }
+
+    @Test
     void aScanThatIsUnusuallyHeavyEverywhereIsNotHedged() {
         SimulatedScans scans = warmCluster(0);
         scans.serviceTime = SERVICE.multipliedBy(8);
