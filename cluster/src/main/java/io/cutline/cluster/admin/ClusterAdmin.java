@@ -40,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -468,7 +469,8 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     private void openWithin(String name, Duration limit) throws InterruptedException {
         long start = System.nanoTime();
-        for (IndexInfo index; !(index = metadata.state().requireIndex(name)).open(); ) {
+        Supplier<IndexInfo> now = () -> metadata.state().requireIndex(name);
+        for (IndexInfo index = now.get(); !index.open(); index = now.get()) {
             if (System.nanoTime() - start > limit.toNanos() || index.restoring().isPresent()) {
                 throw index.notOpen();
             }

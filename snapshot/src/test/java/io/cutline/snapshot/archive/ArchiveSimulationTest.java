@@ -2,6 +2,7 @@ package io.cutline.snapshot.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
 import io.cutline.net.state.IndexSettings;
@@ -20,6 +21,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -66,29 +68,13 @@ class ArchiveSimulationTest {
         private void runJob() {
             try {
                 if (random.nextBoolean()) {
-                    make();
+                    make(archive, "s" + random.nextInt(8));
                 } else {
                     delete();
                 }
             } catch (IOException | CutlineException e) {
                 assertThat(e).hasMessageFindingMatch("power|same name|too fast");
             }
-        }
-
-        private void make() throws IOException {
-            SnapshotName snapshot =
-                    new SnapshotName("s" + random.nextInt(8), new UUID(random.nextLong(), random.nextLong()));
-            List<Manifest.File> files = new ArrayList<>();
-            archive.begin(snapshot, BEGUN, true)
-                    .values()
-                    .forEach(base -> base.files().limit(1).forEach(files::add));
-            borrowed += files.size();
-            files.add(new Manifest.File("_0.cfs", 1, "", List.of(archive.put(snapshot.id(), new byte[1], 1))));
-            Manifest manifest = new Manifest(
-                    IndexSettings.DEFAULT, Mapping.EMPTY, Map.of(), List.of(new Manifest.Shard(0, "n0", files)));
-            Piece piece = archive.putRecord(Manifest.class, snapshot.id(), manifest);
-            archive.end(
-                    snapshot, new Ended(clock++, Optional.empty(), Tally.NONE, Map.of(INDEX, piece), Optional.empty()));
         }
 
         private void delete() throws IOException {
@@ -116,7 +102,7 @@ class ArchiveSimulationTest {
 
     @Test
     void noDeletionAndNoLossOfPowerHarmsASnapshot() throws IOException {
-        int seeds = Integer.getInteger("cutline.seeds", 1500);
+        int seeds = Integer.getInteger("cutline.seeds", 250);
         for (int seed = 0; seed < seeds; seed++) {
             random = new SplittableRandom(seed);
             blobs.clear();
@@ -135,6 +121,45 @@ class ArchiveSimulationTest {
             assertNothingLeaks(seed);
         }
         assertThat(borrowed).isGreaterThan(seeds);
+    }
+
+    /** Too rare among the seeds. */
+    @Test
+    void aSweepMayChooseAtAnyStepOfASnapshotAndDeleteAfterItsEnd() throws IOException {
+        random = new SplittableRandom(1);
+        for (int step = 0; step < 30; step++) {
+            blobs.clear();
+            make(observer, "base");
+            SnapshotName base = observer.list().getFirst();
+            Set<String> doomed = new HashSet<>();
+            AtomicInteger left = new AtomicInteger(step);
+            make(
+                    new Archive(new MemoryStore(blobs, () -> {
+                        if (left.getAndDecrement() == 0) {
+                            observer.delete(base);
+                            NavigableMap<String, byte[]> swept = new TreeMap<>(blobs);
+                            new Archive(new MemoryStore(swept, () -> {})).sweep();
+                            doomed.addAll(Sets.difference(blobs.keySet(), swept.keySet()));
+                        }
+                    })),
+                    "next");
+            blobs.keySet().removeAll(doomed);
+            assertThat(neededKeys()).isNotEmpty();
+        }
+    }
+
+    private void make(Archive archive, String name) throws IOException {
+        SnapshotName snapshot = new SnapshotName(name, new UUID(random.nextLong(), random.nextLong()));
+        List<Manifest.File> files = new ArrayList<>();
+        archive.begin(snapshot, BEGUN, true)
+                .values()
+                .forEach(base -> base.files().limit(1).forEach(files::add));
+        borrowed += files.size();
+        files.add(new Manifest.File("_0.cfs", 1, "", List.of(archive.put(snapshot.id(), new byte[1], 1))));
+        Manifest manifest = new Manifest(
+                IndexSettings.DEFAULT, Mapping.EMPTY, Map.of(), List.of(new Manifest.Shard(0, "n0", files)));
+        Piece piece = archive.putRecord(Manifest.class, snapshot.id(), manifest);
+        archive.end(snapshot, new Ended(clock++, Optional.empty(), Tally.NONE, Map.of(INDEX, piece), Optional.empty()));
     }
 
     private void assertNothingLeaks(int seed) throws IOException {
