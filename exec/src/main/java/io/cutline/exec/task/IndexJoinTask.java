@@ -28,6 +28,8 @@ import java.util.stream.Stream;
  * range counts only if all its result fits. One key whose rows do not fit is read in order from the shards' parts.
  */
 final class IndexJoinTask extends NumbersTask {
+    private static final int MILLIS_BETWEEN_LOOKS = 200;
+
     /** Fewer keys are soon sent as they are. */
     private static final int MANY_KEYS = 20_000;
 
@@ -51,12 +53,7 @@ final class IndexJoinTask extends NumbersTask {
 
     @Override
     Outcome read(List<Readers.Position> shards) {
-        if (fragment.isRestoring() && !request.mayDecline()) {
-            // No other replica has the index either, and it is read from its files sooner than the join would go by its
-            // keys.
-            CpuScheduler.await(new CompletableFuture<>().completeOnTimeout(null, 200, TimeUnit.MILLISECONDS));
-            return new Outcome(rows, List.of(), 0, shards, List.of(), 0);
-        }
+
         int places = driver.size();
         List<Readers.Position> rest = shards;
         while (!rest.isEmpty()) {
@@ -69,6 +66,14 @@ final class IndexJoinTask extends NumbersTask {
                     .min()
                     .orElse(places);
             Optional<List<Readers.Position>> moved = first.isMidway() ? readKey(first) : readRange(first, end);
+            if (moved.isEmpty()
+                    && !request.mayDecline()
+                    && fragment.readiness()
+                            .isWorthAwaiting(fragment.fragment().target().index())) {
+                CpuScheduler.await(
+                        new CompletableFuture<>().completeOnTimeout(null, MILLIS_BETWEEN_LOOKS, TimeUnit.MILLISECONDS));
+                break;
+            }
             if (moved.isEmpty()) {
                 return new Outcome(rows, List.of(), bytes, List.of(), rest, visited);
             }

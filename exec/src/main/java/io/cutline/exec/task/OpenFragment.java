@@ -23,6 +23,7 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.JoinScanner;
+import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.NumberScanner;
 import io.cutline.shard.numbering.Numberings;
 import java.util.ArrayList;
@@ -261,10 +262,10 @@ final class OpenFragment {
     }
 
     boolean isWarming() {
-        return store.joinIndices().readiness().isWarming(fragment.target().index());
+        return readiness().isWarming(fragment.target().index());
     }
 
-    boolean isRestoring() {
-        return isWarming() && !store.joinIndices().areSavedOnesReady();
+    Readiness readiness() {
+        return store.joinIndices().readiness();
     }
 }

@@ -171,7 +171,7 @@ public final class ColumnCache {
         return restored;
     }
 
-    List<SharedField> askedFields(UUID index) {
+    public List<SharedField> askedFields(UUID index) {
         return fields.entrySet().stream()
                 .filter(entry -> entry.getKey().index().equals(index))
                 .map(Map.Entry::getValue)
@@ -382,6 +382,11 @@ public final class ColumnCache {
         if (hasLargeJoinIndex) {
             column.moveOffHeap(offHeapCache);
         }
+    }
+
+    /** Columns leave so much native memory free. */
+    public void leaveOffHeap(long bytes) {
+        offHeapCache.leave(bytes);
     }
 
     /** Makes room ahead of need, so that no scan has to. For the background. */

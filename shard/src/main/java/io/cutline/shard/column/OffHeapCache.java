@@ -14,6 +14,7 @@ final class OffHeapCache {
 
     private final ChildPool pool;
     private volatile boolean givingWay;
+    private volatile long leftBytes;
 
     OffHeapCache(ChildPool pool) {
         this.pool = pool;
@@ -29,12 +30,16 @@ final class OffHeapCache {
         givingWay = does;
     }
 
+    void leave(long bytes) {
+        leftBytes = bytes;
+    }
+
     boolean exceedsGuarantee() {
         return bytes() > pool.guaranteedBytes();
     }
 
     boolean hasRoomFor(long moreBytes) {
-        return !givingWay && bytes() + moreBytes <= pool.allowanceBytes();
+        return !givingWay && bytes() + moreBytes <= Math.max(pool.guaranteedBytes(), pool.allowanceBytes() - leftBytes);
     }
 
     /** The buffer is little-endian. */

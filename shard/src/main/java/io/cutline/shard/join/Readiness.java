@@ -19,4 +19,9 @@ public interface Readiness {
     default boolean isWarming(UUID index) {
         return false;
     }
+
+    /** Whether a join that no replica can serve will have its index here sooner than it would end by its keys, which would delay that index. */
+    default boolean isWorthAwaiting(UUID index) {
+        return false;
+    }
 }

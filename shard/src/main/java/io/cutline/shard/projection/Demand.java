@@ -52,6 +52,7 @@ final class Demand {
     /** It also waits a tick for so many rows. Its scans may be joins whose origin is being numbered, and a build takes as long. */
     private static final int ROWS_PER_TICK = 1 << 21;
 
+    private static final int TICKS_UNTIL_AWAITED = 2;
     private static final int SCANS_OF_TAKEOVER = 200;
     private static final int TICKS_OF_TAKEOVER = 20;
 
@@ -94,6 +95,10 @@ final class Demand {
     private final AtomicBoolean following = new AtomicBoolean();
     private volatile long followedAtNanos;
     private volatile long askedAtTick;
+
+    /** When it last served, or was so small that joins hardly need it. */
+    private volatile long sufficedAtTick;
+
     private volatile boolean scheduled;
     private volatile boolean large;
     private volatile boolean forgotten;
@@ -125,6 +130,7 @@ final class Demand {
         keeper = new Keeper(workshop, index, key, wanted, learner, evict);
         followedAtNanos = workshop.nanoTime().getAsLong();
         firstAskedAtTick = workshop.tick();
+        sufficedAtTick = firstAskedAtTick;
         askedAtTick = workshop.tick();
         large = Workshop.rowsOf(workshop.shardsOf(index, key)) >= workshop.manyRows();
     }
@@ -199,6 +205,15 @@ final class Demand {
     /** Whether it is a join index that is yet to be built, and nothing is known to stand in its way. */
     boolean isPending() {
         return keeper.projection().isEmpty() && !keeper.isResting() && !learner.isFull();
+    }
+
+    /** The first joins that lack it are not kept waiting, since there may be no more. */
+    boolean isWorthAwaiting() {
+        long lacked = workshop.tick() - sufficedAtTick;
+        return lacked >= TICKS_UNTIL_AWAITED
+                && lacked < TICKS_UNTIL_IDLE
+                && !learner.isFull()
+                && keeper.problem().isEmpty();
     }
 
     boolean reads(SharedField field) {
@@ -368,6 +383,9 @@ final class Demand {
         }
         long rows = Workshop.rowsOf(shards);
         large = rows >= workshop.manyRows();
+        if (!workshop.areVeryMany(rows) || keeper.serves()) {
+            sufficedAtTick = workshop.tick();
+        }
         wanted.forgetIdle(learner == null ? TICKS_UNTIL_IDLE : TICKS_UNTIL_JOIN_IDLE);
         keeper.projection().ifPresent(Projection::advance);
         if (keeper.projection().filter(Projection::isOverfull).isPresent()) {

@@ -1,6 +1,7 @@
 package io.cutline.shard.projection;
 
 import com.google.common.collect.Lists;
+import io.cutline.core.data.Column;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.LiveShard;
@@ -43,6 +44,8 @@ final class Keeper {
     private static final int BYTES_PER_CODE = 3;
     private static final int BYTES_PER_TEXT = 6;
 
+    private static final int FEW_KEYWORDS = 1 << 16;
+    private static final int REWRITTEN_SHARE = 16;
     private static final int TICKS_AFTER_FAILURE = 30;
     private static final int TICKS_AFTER_OVERRUN = 4;
     private static final int TICKS_FOR_COLLECTOR = 15;
@@ -219,9 +222,12 @@ final class Keeper {
         problem = wanted.refusesAny(wanted.fields()) ? problem : null;
         long startTick = workshop.tick();
         List<LiveShard> shards = workshop.shardsOf(index, key);
-        List<Stored> columns = wanted.columns();
         long rows = Workshop.rowsOf(shards);
         Optional<Projection> kept = sound(rows);
+        if (learner != null && workshop.areVeryMany(rows)) {
+            anticipate(rows);
+        }
+        List<Stored> columns = wanted.columns();
         if (kept.isPresent()) {
             extend(kept.get(), lacking(kept.get(), shards, columns), start, columns, crew);
         } else {
@@ -248,6 +254,34 @@ final class Keeper {
                     workshop.tick() - startTick,
                     offHeapBytes() >> 20);
         }
+    }
+
+    /** A column costs far less now than in a build of its own. So it takes the narrow ones that other scans have asked for, if all fit. */
+    private void anticipate(long rows) {
+        List<SharedField> others = workshop.cache().askedFields(index).stream()
+                .filter(field -> !field.equals(key) && !wanted.fields().contains(field) && isNarrow(field))
+                .toList();
+        long bytes = rows * (BYTES_PER_ROW + bytesOf(wanted.columns()) + bytesOf(Lists.transform(others, Stored::of)));
+        if (bytes < workshop.pool().limitBytes() / 8 * 7) {
+            wanted.adopt(others, List.of(), List.of());
+        }
+    }
+
+    private boolean isNarrow(SharedField field) {
+        Column column = field.column();
+        return column.nesting().equals(key.column().nesting())
+                && (column.isId()
+                        || (Stored.hasCodes(column)
+                                && !Column.HIDDEN.contains(column)
+                                && !column.type().isArray()
+                                && (field.dictionary() == null
+                                        || field.dictionary().size() < FEW_KEYWORDS)));
+    }
+
+    /** What it is yet to take of native memory, to be built and to rewrite its slabs. */
+    long bytesToCome() {
+        long whole = Workshop.rowsOf(workshop.shardsOf(index, key)) * (BYTES_PER_ROW + bytesOf(wanted.columns()));
+        return Math.max(0, whole - offHeapBytes()) + whole / REWRITTEN_SHARE;
     }
 
     /** An empty one, for about so many rows. */

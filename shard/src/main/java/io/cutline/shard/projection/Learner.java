@@ -189,7 +189,9 @@ public final class Learner {
         lesson.wanted = Math.max(lesson.wanted, count);
         if (round == null && !full && lesson.lacking() > 0) {
             round = new CompletableFuture<>();
-            Thread.ofVirtual().name("numbers").start(this::learnAll);
+            (lesson.lacking() > FEW_NUMBERS ? Thread.ofPlatform().daemon() : Thread.ofVirtual())
+                    .name("numbers")
+                    .start(this::learnAll);
         }
         return lesson;
     }

@@ -89,6 +89,12 @@ record Precedence(
                 crowded = true;
             }
         }
+        workshop.cache()
+                .leaveOffHeap(joined.stream()
+                        .filter(Demand::isLarge)
+                        .mapToLong(
+                                index -> index.isPending() ? workshop.pool().limitBytes() : index.keeper.bytesToCome())
+                        .sum());
         if (workshop.cache().noteJoinIndices(joined.stream().anyMatch(Demand::isLarge))) {
             workshop.cache().replaceLargestDictionary(field -> !isJoined(field));
         }

@@ -214,6 +214,10 @@ public final class Projections implements AutoCloseable {
         return joined.values().stream().anyMatch(demand -> demand.index.equals(index) && demand.isPending());
     }
 
+    public boolean isWorthAwaiting(UUID index) {
+        return joined.values().stream().anyMatch(demand -> demand.index.equals(index) && demand.isWorthAwaiting());
+    }
+
     public List<Wishes.Join> wishes(UUID index) {
         return joined.values().stream()
                 .filter(demand -> demand.index.equals(index))

@@ -30,6 +30,8 @@ record Workshop(
         Executor helper,
         Projections.Builders builders,
         LongSupplier nanoTime) {
+    private static final long VERY_MANY_ROWS = 50_000_000;
+
     List<LiveShard> shardsOf(UUID index) {
         return shards.stream()
                 .filter(shard -> !shard.isClosed() && shard.settings().index().equals(index))
@@ -45,6 +47,11 @@ record Workshop(
                 .map(shard -> nesting.isEmpty() ? shard : new ElementShard(shard, nesting))
                 .filter(shard -> !shard.isClosed())
                 .toList();
+    }
+
+    /** Whether a build takes tens of seconds, and so may a join by its keys. */
+    boolean areVeryMany(long rows) {
+        return rows >= VERY_MANY_ROWS;
     }
 
     long tick() {

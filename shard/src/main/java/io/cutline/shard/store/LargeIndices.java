@@ -69,4 +69,9 @@ final class LargeIndices implements Readiness {
             shards.forEach(shard -> shard.warmTo(wishes.columns(), false));
         }
     }
+
+    @Override
+    public boolean isWorthAwaiting(UUID index) {
+        return byIndex.containsKey(index) && (projections.isRestoring(index) || projections.isWorthAwaiting(index));
+    }
 }
