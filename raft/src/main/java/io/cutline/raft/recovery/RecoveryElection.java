@@ -214,7 +214,10 @@ public final class RecoveryElection {
                 .filter(node -> reports.get(node).voters().equals(voters))
                 .filter(node -> !incumbents.displace(node, reports.get(node).nonce()))
                 .toList();
-        return electors.stream().noneMatch(node -> voters.isQuorum(backers(reports.get(node), electors, reports)))
+        // A leader may have taken office since its report, and its first entries made this log seem better than its
+        // own.
+        return log.leader().isEmpty()
+                && electors.stream().noneMatch(node -> voters.isQuorum(backers(reports.get(node), electors, reports)))
                 && reports.values().stream().noneMatch(RecoveryGate.Report::leading)
                 && best(voters, reports).equals(transport.self());
     }
