@@ -9,6 +9,7 @@ import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.RestClient;
 import io.cutline.tools.client.RestClient.Response;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -30,6 +32,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.opensearch.client.json.jackson.JacksonJsonpMapper;
+import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
 /** Snapshots of real nodes. A repository whose rate is very low holds a copy still, so that a fault is sure to fall within it. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -211,6 +216,42 @@ class SnapshotTest {
                 .untilAsserted(() -> assertThat(
                                 send("GET /_cat/shards/grown?h=state,docs", "").body())
                         .isEqualTo("STARTED 10\n".repeat(2)));
+    }
+
+    @Test
+    void theOfficialClientReadsEveryAnswer() throws IOException {
+        HttpHost host = HttpHost.create(URI.create("http://" + cluster.node(1).http()));
+        try (var transport = ApacheHttpClient5TransportBuilder.builder(host)
+                .setMapper(new JacksonJsonpMapper())
+                .build()) {
+            var client = new OpenSearchClient(transport).snapshot();
+            client.createRepository(put -> put.name("java").type("fs").settings(settings -> settings.location("java")));
+            assertThat(client.getRepository(get -> get.name("java")).result()).containsOnlyKeys("java");
+            assertThat(client.verifyRepository(verify -> verify.repository("java"))
+                            .nodes())
+                    .hasSize(3);
+            client.create(put ->
+                    put.repository("java").snapshot("one").indices("suppliers").waitForCompletion(true));
+            assertThat(client.get(get -> get.repository("java").snapshot("_all"))
+                            .snapshots())
+                    .hasSize(1);
+            assertThat(client.status(get -> get.repository("java").snapshot("one"))
+                            .snapshots())
+                    .hasSize(1);
+            assertThat(client.status(get -> get.repository("java")).snapshots()).isEmpty();
+            client.restore(post -> post.repository("java")
+                    .snapshot("one")
+                    .renamePattern(".+")
+                    .renameReplacement("java")
+                    .waitForCompletion(true));
+            client.delete(delete -> delete.repository("java").snapshot("one"));
+            assertThat(client.cleanupRepository(post -> post.repository("java"))
+                            .results()
+                            .deletedBlobs())
+                    .isZero();
+            client.deleteRepository(delete -> delete.name("java"));
+        }
+        assertThat(send("GET /java/_count", "").require().path("count").asInt()).isEqualTo(10);
     }
 
     @Test

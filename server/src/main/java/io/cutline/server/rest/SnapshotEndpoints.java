@@ -55,11 +55,8 @@ public final class SnapshotEndpoints {
                 LENIENT,
                 EXPLAIN,
                 "verbose");
-        monitors.add(
-                "GET",
-                SNAPSHOT + "/_status",
-                checked(request -> list(request, each -> SnapshotJson.status(each, request.segment("repository")))),
-                LENIENT);
+        monitors.add("GET", SNAPSHOT + "/_status", checked(this::status), LENIENT);
+        monitors.add("GET", REPOSITORY + "/_status", checked(this::status), LENIENT);
         monitors.add(
                 "GET",
                 "/_cat/snapshots/{repository}",
@@ -140,8 +137,13 @@ public final class SnapshotEndpoints {
         return Reply.of(200, Json.object().set("snapshot", SnapshotJson.describe(made.join(), explains)));
     }
 
+    private Reply status(Request request) throws IOException {
+        return list(request, each -> SnapshotJson.status(each, request.segment("repository")));
+    }
+
     private Reply list(Request request, Function<Summary, ObjectNode> render) throws IOException {
-        boolean current = request.segment("snapshot").equals("_current");
+        boolean current = request.segment("snapshot") == null
+                || request.segment("snapshot").equals("_current");
         List<String> patterns = SnapshotRequests.patterns(current ? "*" : request.segment("snapshot"));
         ObjectNode json = Json.object();
         snapshots.list(repositoryOf(request), patterns, request.flag(LENIENT)).stream()
