@@ -121,6 +121,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Templates, and indices that a write creates](templates.md)
 - [The console](console.md)
 - [Backup, and loading files](backup.md)
+- [Snapshots](snapshots.md)
 - [Security](security.md)
 - [Roles, their limits, the audit log and monitoring](roles.md)
 

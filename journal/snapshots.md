@@ -1,0 +1,41 @@
+# Snapshots
+
+**The problem.** [A backup](backup.md) is one stream of documents: 31 to 53 hours for 4 billion orders, and 64 to restore. Their files are 185 GB, or 4 GB for each of 48 nodes.
+
+## Files that are at no cut
+
+A replica commits after the cut, while a lease keeps the cut's rows, and sends that commit. The restore drops the later entries, which rewrites only the segments that have any. To rewind before sending would have made new files
+for each snapshot, at the cost of the live cluster.
+
+Replicas have different files under the same names. So a file is recognised by its first and last 256 bytes, which hold Lucene's random id and its checksum, and each shard goes back to the node that sent it last.
+Hashing every file would have read all the data for a snapshot that sends almost none.
+
+**What failed.** A flush dropped a tombstone that had been overwritten, so 3 of 12 seeds rewound to a document with no history. Keeping it broke reads, for about 20 minutes of commits: a flush that makes several segments puts its tombstones in the last, where one hid the newer row.
+No test of the rewind had such a flush. `ShardLifeTest` now does.
+
+## Restoring
+
+| option | why not |
+| --- | --- |
+| Send documents through the log | as slow as a load |
+| One replica fetches, and the others are rebuilt from it | three copies in turn, and for a time only one |
+| **Each voter fetches before its group starts** | chosen. It needs no coordinator, and the planner already replaces an unstarted group whose node has died |
+
+The log of such a group begins at 10. From 0, a replica that was added later would replay it over empty shards, and pass for whole.
+
+## Deleting without a lock
+
+A lock in the metadata cannot stop a paused node, which wakes and deletes a file that a later snapshot has sent again under the same sum. So pieces lie under the id of the snapshot that sent them, and garbage stays garbage.
+A snapshot names those that it will borrow from, and then looks whether they still exist. Nobody may declare another's snapshot failed, since that races with its success. The price is that a dead maker's files stay until it is deleted.
+
+`ArchiveSimulationTest` interleaves four nodes step by step, with losses of power. Of five safeguards taken out in turn, its seeds caught four. The second look at the bases needed a test of its own.
+
+Files are cut into pieces of 8 MB. That does without multipart uploads and their litter, and a sync for each piece keeps dirty pages from piling up before the logs'.
+
+## The client
+
+Amazon's SDK without its Netty client is 11 MB, and brings only Apache's HTTP client and reactive-streams from outside. Its `HttpURLConnection` client sets no fixed length, so it would copy each body. MinIO's was not tried.
+
+## Timings
+
+[The manual](../docs/snapshots.md#speed) has the figures.
