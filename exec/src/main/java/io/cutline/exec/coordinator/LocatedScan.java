@@ -1,6 +1,7 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Vector;
+import io.cutline.exec.exchange.RemoteWork;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.Sink;
 import io.cutline.net.state.IndexInfo;
@@ -10,6 +11,7 @@ import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.join.Origin;
+import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Numberings;
 import java.util.Comparator;
@@ -52,7 +54,7 @@ record LocatedScan(
     boolean answer(Context outer, Sink out) {
         var scan = (Pipeline.Scan) pipeline.source();
         Origin origin = scans.originOf(scan, scan.spec().columns().get(key.column()));
-        return control.await(locator.locate(new Locator.Question(origin, values), joined))
+        return locate(new Locator.Question(origin, values))
                 .flatMap(located -> {
                     NumberedScans numbered = new NumberedScans(scans);
                     return numbered.attempt(outer, context -> {
@@ -65,6 +67,16 @@ record LocatedScan(
                     });
                 })
                 .isPresent();
+    }
+
+    private Optional<RemoteWork.Answer<Locator.Answer>> locate(Locator.Question question) {
+        while (true) {
+            var located = control.await(locator.locate(question, joined));
+            if (located.isPresent() || !locator.isWorthAwaiting(question.origin())) {
+                return located;
+            }
+            control.await(Readiness.nextLook());
+        }
     }
 
     /** The shards add the rows of any newer numbers. Those that have other keys are dropped by the join. */

@@ -24,8 +24,11 @@ import java.util.concurrent.Executor;
 final class Locator {
     record Question(Origin origin, Vector keys) {}
 
-    /** @param sets one for each of the origin's shards, or none if the node has no join index that knows them */
-    record Answer(List<NumberSet> sets) {}
+    /**
+     * @param sets one for each of the origin's shards, or none if the node has no join index that knows them
+     * @param soon whether such an index is worth waiting for
+     */
+    record Answer(List<NumberSet> sets, boolean soon) {}
 
     record News(Origin origin, List<Extent> extents) {}
 
@@ -46,6 +49,10 @@ final class Locator {
     private final Cache<Origin, Boolean> unknown =
             CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
 
+    /** Those for which one was on its way. They stay until the nodes have been asked again. */
+    private final Cache<Origin, Boolean> coming =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(3)).build();
+
     Locator(Transport transport, JoinIndices indices, Questions questions) {
         this.transport = transport;
         this.indices = indices;
@@ -64,7 +71,21 @@ final class Locator {
     }
 
     private Answer answer(Question question) {
-        return new Answer(indices.locate(question.origin, question.keys).orElse(List.of()));
+        List<NumberSet> sets = indices.locate(question.origin, question.keys).orElse(List.of());
+        Answer answer = new Answer(sets, sets.isEmpty() && indices.readiness().isWorthAwaiting(question.origin));
+        note(question.origin, answer);
+        return answer;
+    }
+
+    private void note(Origin origin, Answer answer) {
+        if (answer.soon) {
+            coming.put(origin, true);
+        }
+    }
+
+    /** For an origin that was just not located. */
+    boolean isWorthAwaiting(Origin origin) {
+        return coming.getIfPresent(origin) != null;
     }
 
     /**
@@ -81,7 +102,10 @@ final class Locator {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         List<String> nodes = joined.groupOf(joined.shardOf(transport.self())).readers();
-        return ask(without(transport.self(), nodes), Packed.encoded(Codec.of(Question.class), question))
+        return ask(
+                        question.origin,
+                        without(transport.self(), nodes),
+                        Packed.encoded(Codec.of(Question.class), question))
                 .thenApply(answer -> {
                     if (answer.isEmpty()) {
                         unknown.put(question.origin, true);
@@ -91,14 +115,18 @@ final class Locator {
     }
 
     /** One node after another, since one that has just started has no join index where its twins do. */
-    private CompletableFuture<Optional<RemoteWork.Answer<Answer>>> ask(List<String> nodes, Packed question) {
+    private CompletableFuture<Optional<RemoteWork.Answer<Answer>>> ask(
+            Origin origin, List<String> nodes, Packed question) {
         if (nodes.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         return questions
                 .ask(nodes, question.isLarge() ? BULK_LOCATE : LOCATE, question)
                 .thenCompose(answer -> answer.filter(given -> given.reply().sets.isEmpty())
-                        .map(none -> ask(without(none.node(), nodes), question))
+                        .map(none -> {
+                            note(origin, none.reply());
+                            return ask(origin, without(none.node(), nodes), question);
+                        })
                         .orElseGet(() -> CompletableFuture.completedFuture(answer)));
     }
 

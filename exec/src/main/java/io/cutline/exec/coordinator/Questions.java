@@ -20,8 +20,19 @@ record Questions(Transport transport, ExchangeManager exchanges, Memory memory) 
 
     /** The answer of the first node that gives one, or empty if none does. */
     <Q, R> CompletableFuture<Optional<RemoteWork.Answer<R>>> ask(List<String> nodes, Rpc<Q, R> call, Q question) {
+        return ask(nodes, call, question, HEDGE_AFTER);
+    }
+
+    /** For an answer of megabytes, which is not worth having twice. */
+    <Q, R> CompletableFuture<Optional<RemoteWork.Answer<R>>> askPatiently(
+            List<String> nodes, Rpc<Q, R> call, Q question) {
+        return ask(nodes, call, question, LOST_AFTER.dividedBy(2));
+    }
+
+    private <Q, R> CompletableFuture<Optional<RemoteWork.Answer<R>>> ask(
+            List<String> nodes, Rpc<Q, R> call, Q question, Duration hedgeAfter) {
         RemoteWork<R> work = (node, _) -> transport.call(node, call, question, TIMEOUT);
-        var route = new RemoteWork.Route(nodes, nodes.size() > 1 ? HEDGE_AFTER : LOST_AFTER, LOST_AFTER);
+        var route = new RemoteWork.Route(nodes, nodes.size() > 1 ? hedgeAfter : LOST_AFTER, LOST_AFTER);
         var exchange = exchanges.open(work, route, RemoteWork.WHOLE, memory);
         var answer = exchange.next().exceptionally(_ -> Optional.empty());
         answer.whenComplete((_, _) -> exchange.close());

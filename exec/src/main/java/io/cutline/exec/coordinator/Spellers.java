@@ -172,8 +172,9 @@ final class Spellers implements NumberSource {
                 return CompletableFuture.completedFuture(null);
             }
             Question question = new Question(positions.stream().map(ranges::get).toList(), mostNumbers);
-            return questions
-                    .ask(nodes, call, question)
+            return (mostNumbers == MANY_NUMBERS
+                            ? questions.askPatiently(nodes, call, question)
+                            : questions.ask(nodes, call, question))
                     .thenCompose(given -> given.map(answer -> ask(
                                     nodes.stream()
                                             .filter(node -> !node.equals(answer.node()))

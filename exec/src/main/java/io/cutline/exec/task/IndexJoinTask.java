@@ -14,12 +14,11 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Morsels;
+import io.cutline.shard.join.Readiness;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -28,7 +27,6 @@ import java.util.stream.Stream;
  * range counts only if all its result fits. One key whose rows do not fit is read in order from the shards' parts.
  */
 final class IndexJoinTask extends NumbersTask {
-    private static final int MILLIS_BETWEEN_LOOKS = 200;
 
     /** Fewer keys are soon sent as they are. */
     private static final int MANY_KEYS = 20_000;
@@ -70,8 +68,7 @@ final class IndexJoinTask extends NumbersTask {
                     && !request.mayDecline()
                     && fragment.readiness()
                             .isWorthAwaiting(fragment.fragment().target().index())) {
-                CpuScheduler.await(
-                        new CompletableFuture<>().completeOnTimeout(null, MILLIS_BETWEEN_LOOKS, TimeUnit.MILLISECONDS));
+                CpuScheduler.await(Readiness.nextLook());
                 break;
             }
             if (moved.isEmpty()) {

@@ -2,6 +2,8 @@ package io.cutline.shard.join;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** How the replicas of large indices stay ready to stand in for one another. Thread-safe. */
 public interface Readiness {
@@ -23,5 +25,15 @@ public interface Readiness {
     /** Whether a join that no replica can serve will have its index here sooner than it would end by its keys, which would delay that index. */
     default boolean isWorthAwaiting(UUID index) {
         return false;
+    }
+
+    /** The same for a look-up of the origin's keys. */
+    default boolean isWorthAwaiting(Origin origin) {
+        return false;
+    }
+
+    /** Ends when one who waits should try again. */
+    static CompletableFuture<Boolean> nextLook() {
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, 200, TimeUnit.MILLISECONDS);
     }
 }

@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -214,8 +215,10 @@ public final class Projections implements AutoCloseable {
         return joined.values().stream().anyMatch(demand -> demand.index.equals(index) && demand.isPending());
     }
 
-    public boolean isWorthAwaiting(UUID index) {
-        return joined.values().stream().anyMatch(demand -> demand.index.equals(index) && demand.isWorthAwaiting());
+    /** Whether some join index is, of those whose index and origin pass. */
+    public boolean isWorthAwaiting(BiPredicate<UUID, Origin> wanted) {
+        return joined.values().stream()
+                .anyMatch(demand -> wanted.test(demand.index, demand.learner.origin()) && demand.isWorthAwaiting());
     }
 
     public List<Wishes.Join> wishes(UUID index) {

@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.WarmSet;
+import io.cutline.shard.join.Origin;
 import io.cutline.shard.join.Readiness;
 import io.cutline.shard.join.Wishes;
 import io.cutline.shard.projection.Projections;
@@ -72,6 +73,13 @@ final class LargeIndices implements Readiness {
 
     @Override
     public boolean isWorthAwaiting(UUID index) {
-        return byIndex.containsKey(index) && (projections.isRestoring(index) || projections.isWorthAwaiting(index));
+        return byIndex.containsKey(index)
+                && (projections.isRestoring(index) || projections.isWorthAwaiting((own, _) -> own.equals(index)));
+    }
+
+    @Override
+    public boolean isWorthAwaiting(Origin origin) {
+        return byIndex.keySet().stream().anyMatch(projections::isRestoring)
+                || projections.isWorthAwaiting((_, own) -> own.equals(origin));
     }
 }
