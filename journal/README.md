@@ -14,6 +14,8 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [A thousand nodes, apart from their queries](control-plane.md)
 - [Many small nodes](small-nodes.md)
 - [A thousand small nodes, simulated](thousand-simulated.md)
+- [A rehearsal on 256 one-core machines](256-nodes.md)
+- [Eighteen nodes on six cores](starved-nodes.md)
 - [One message a cut on each edge](one-beat-a-cut.md)
 - [A dead leader is replaced at once](dead-leaders.md)
 

@@ -18,5 +18,7 @@ In the logs of quicker ones, the time was spread over a dozen steps in Ratis, mo
 
 **Test.** `HandOverTest` holds the cuts' own share under 0.8 s, and `expectedToFail…` shows the miss with an election of 1.3 s.
 
-**Leads, not tried.** An heir could vouch for instants before it led, if it had already applied all that it inherited. That would save about 0.3 s, too little for the slow elections, and it changes the proof that cuts are whole.
+**On one-core machines,** with leads going back only after 30 s, two rounds of hand-overs among [256](256-nodes.md) aged cuts to 1.8 and 1.4 s, from the usual 0.8. Their heirs had not restarted, so waiting for warmth is not enough there.
+
+**Leads, not tried.** A leader that has stepped down could still vouch for instants before its last confirmation began, which would save a round or two. An heir could vouch for instants before it led, if it had already applied all that it inherited. That would save about 0.3 s, too little for the slow elections, and it changes the proof that cuts are whole.
 Or leads could go back later, when the node is warm: no election of a second round took over 0.6 s. And by reading, a leader that leaves its group in a move hands over at once, not in the common round, which may have had a part in seed 22.

@@ -39,4 +39,21 @@ A node that has returned gets its leads back after its 30 s of probation, and no
 ## "No leader vouches" for a new index
 
 A count with `latest` failed after 1 s, twice in 162 tries on busy nodes, and worked a second later. A group that had been silent for 6 s was taken for lost, and a new one began with 1.5 s against it.
-Now a new one begins with none, and a group with a majority up is waited for until 9.5 s. `CutServiceTest` stages that. Why that group was silent for some 7 s was not found, and the real failure was not staged again.
+Now a new one begins with none, and a group with a majority up is waited for until 9.5 s. `CutServiceTest` stages that.
+
+**The cause** was found later, by doing the same from four clients on three nodes, which shared four cores with six busy loops. No count failed, but 3 of 215 writes waited out their 5 s. Each of those had a group whose first leader had lost its lead, and in two its log said that neither follower answered.
+A follower's canvass had heard the leader before that took office, and heard itself after the leader's first entry. Its log seemed the best, so it claimed. Both followers promised, which made them refuse the leader, and the leader refused to promise.
+The leader then had the best log, and sat out the 4 s of its inauguration. We have that order of events from reading, and `OvertakenCanvassTest` stages it.
+
+Now a replica that has a leader by the end of its canvass does not claim. Then 476 tries lost no lead, and none waited.
+
+## Checked on real processes
+
+| | |
+| --- | --- |
+| several nodes in different sets, and their return | [on 128 machines](256-nodes.md), p99 went from 108 ms to 138 and 131, and no query failed. A whole zone was not run again |
+| the assembler dies, with the other voters 250 ms apart | `next_assembler_is_far.py quorum` had cuts of 1.8, 1.6 and 1.6 s, where they had been 5.1 to 6.5. A silent assembler was not run |
+| 20% of the assembler's packets lost | `lossy_node_stalls_cuts.py` had cuts of at most 1.7 s in seven spells, on four cores. [Its bug](bug-42-lossy-node.md) needs cores far shorter, so it stays listed |
+| a pause on [an eighth of the real size](../results/an-eighth.txt) | the requests of 20 s were those sent to the paused node, in a pause of 20 s. The bulks that were planned in the 10 s after it woke had a p99 of 102 ms |
+
+In that last run a *kill* still held bulks for 1.7 s, as a pause does. Our guess is that Linux frees a process's memory before it closes its sockets, so that a node of 30 GB is silent for as long as an election takes. It was not tested.
