@@ -19,7 +19,7 @@ The machine was busy. *Forced* is `cutline.projections` and `cutline.key_numbers
 | 10110 to 10112 | fb17be11 | all eight stories | ok |
 
 Seed 10118 had six cores and `--nodes 18 --heap 512m --faults kill@assembler --seconds 8 --load .02`. That is more than they carry: each node's pulse alone sends two bulks and two joins a second, whatever `--load` says.
-All four runs broke P4, P6 and O18, and had old cuts before the kill. **The new code is the worse, whether or not the index is forced, and the cause is not known.** Here it uses the timings of small nodes.
+All four runs broke P4, P6 and O18, and had old cuts before the kill. **The new code is the worse, whether or not the index is forced, and the cause was not known.** [What was found later](starved-nodes.md).
 
 | on | | p99 of `age_ms` while healthy | oldest cut | failed queries | well after |
 | --- | --- | ---: | ---: | ---: | ---: |
