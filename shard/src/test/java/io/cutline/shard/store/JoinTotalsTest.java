@@ -51,13 +51,13 @@ class JoinTotalsTest {
         LongSupplier values = () -> base + step * random.nextLong(1L << bits);
         try (JoinedShards node = new JoinedShards(root, 1 << 26)) {
             write(node, ROWS, values, nulls);
-            node.awaitAnswer(check(node, base, IndexJoin.Match.PAIRS));
+            node.awaitAnswer(check(node, atLeast(base), IndexJoin.Match.PAIRS));
             node.pass(2);
             write(node, ROWS / 50, values, nulls);
 
             for (int round = 0; round < 8; round++) {
                 var match = round % 4 == 3 ? IndexJoin.Match.MEMBER_ONCE : IndexJoin.Match.PAIRS;
-                JoinCheck check = check(node, round < 2 ? base : values.getAsLong(), match);
+                JoinCheck check = check(node, round < 2 ? Expr.TRUE : atLeast(values.getAsLong()), match);
                 List<ShardReader> readers = node.shards.subList(round % 3 % 2, 2).stream()
                         .map(shard -> Scans.open(shard, shard.maxSeqNo() - random.nextInt(40)))
                         .toList();
@@ -88,8 +88,11 @@ class JoinTotalsTest {
         }
     }
 
-    private static JoinCheck check(JoinedShards node, long least, IndexJoin.Match match) {
-        Expr filter = Exprs.compare(Op.GE, OneShard.N, new Expr.Literal(Type.BIGINT, least));
+    private static Expr atLeast(long value) {
+        return Exprs.compare(Op.GE, OneShard.N, new Expr.Literal(Type.BIGINT, value));
+    }
+
+    private static JoinCheck check(JoinedShards node, Expr filter, IndexJoin.Match match) {
         return new JoinCheck(OneShard.spec(filter), node.origin.draw(1, 1, match));
     }
 
