@@ -1,7 +1,5 @@
 package io.cutline.shard.scan;
 
-import io.cutline.shard.slab.SlabView;
-import io.cutline.shard.slab.MaskTest;
 import io.cutline.shard.slab.TagTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,11 +26,6 @@ final class FurtherJoins {
 
     boolean keepsUnmatched(int join) {
         return stages.get(join - 1).join.keepsUnmatched();
-    }
-
-    /** Tests that clear many of a run's rows that these joins would drop. */
-    List<MaskTest> sievesFor(SlabView slab) {
-        return stages.stream().filter(stage -> !stage.join.keepsUnmatched()).map(stage -> stage.join.table().sieveFor(slab)).toList();
     }
 
     SlabScan.Matches into(SlabScan.Matches last) {

@@ -196,9 +196,6 @@ final class SlabScan {
                 rowTests.add(condition.on(source.rows.codes(column), scratch));
             }
         }
-        if (isRun && !further.isEmpty()) {
-            maskTests.addAll(further.sievesFor(source.slab));
-        }
         if (passingNames != null) {
             rowTests.add((rows, count) -> keepNamed(source.rows, rows, count));
         }

@@ -70,9 +70,9 @@ record BitFields(MemorySegment memory, int bits) {
         return pairs - (seconds << bits) + seconds;
     }
 
-    /** As {@link MaskTest#keep}, by a bitmap. A number's place in that is {@code Integer.compress(number + offset, someBits)}. */
-    void keepAmong(long[] set, int offset, int someBits, int[] words, long[] masks, int count) {
-        fetch(words, masks, count, new long[count]);
+    /** As {@link MaskTest#keep}, for the numbers whose bit is set in a bitmap that reaches them all. */
+    void keepAmong(long[] set, int[] words, long[] masks, int count, long[] scratch) {
+        fetch(words, masks, count, scratch);
         MemorySegment fields = memory;
         int width = bits;
         long mask = mask();
@@ -82,7 +82,7 @@ record BitFields(MemorySegment memory, int bits) {
             for (long left = masks[i]; left != 0; left &= left - 1) {
                 int row = Long.numberOfTrailingZeros(left);
                 int bit = row * width;
-                int number = Integer.compress((int) (fields.get(Layouts.LONG, first + (bit >>> 3)) >>> (bit & 7) & mask) + offset, someBits);
+                int number = (int) (fields.get(Layouts.LONG, first + (bit >>> 3)) >>> (bit & 7) & mask);
                 kept |= (set[number >>> 6] >>> number & 1) << row;
             }
             masks[i] = kept;

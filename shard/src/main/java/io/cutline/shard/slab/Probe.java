@@ -269,7 +269,7 @@ public final class Probe {
             }
             if (read != null) {
                 visited -= rowsInMasks();
-                run.table().members().packed().keepAmong(read, 0, -1, words, masks, count);
+                run.table().members().packed().keepAmong(read, words, masks, count, scratch);
                 visited += rowsInMasks();
             }
             slab.runEnds.keepVisible(words, masks, count, sight, scratch);

@@ -1,6 +1,5 @@
 package io.cutline.shard.slab;
 
-import java.util.stream.IntStream;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
@@ -36,12 +35,6 @@ public final class TagTable {
 
     /** By block, the one small tag of all its homes, {@link #NO_TAG} or {@link #UNEVEN}. This much stays in the CPU's cache. */
     private final byte[] evenTags;
-
-    /** The bits of a home that tell apart the blocks of this table. */
-    private final int blockBits;
-
-    /** By those bits, whether a row may have a member. Null if too many may. */
-    private final long[] sieve;
 
     /** For each member after the first of its key, the key's position and the member's tag. Sorted. */
     private final long[] repeats;
@@ -87,9 +80,6 @@ public final class TagTable {
             }
         }
         evenTags[present.length - 1] = UNKNOWN;
-        int mostBlocks = IntStream.range(0, homes.slabs()).map(slab -> firstBlocks[slab + 1] - firstBlocks[slab]).max().orElseThrow();
-        blockBits = ~homes.slotOf(Homes.NONE) | (2 * Integer.highestOneBit(mostBlocks) - 1) << 6;
-        sieve = sieve(firstBlocks, memory);
         memory.add(4L * mixed + 8L * repeats.length + repeated.size() / Byte.SIZE);
         mixedTags = new int[mixed];
         for (int slab = 0; slab < homes.slabs() && mixed > 0; slab++) {
@@ -97,37 +87,6 @@ public final class TagTable {
                 fill(sought.of(slab), firstBlocks[slab], places);
             }
         }
-    }
-
-    private long[] sieve(int[] firstBlocks, MemoryAccount memory) {
-        long[] bits = new long[Math.ceilDiv(1 << Integer.bitCount(blockBits), Long.SIZE)];
-        long used = 0;
-        long all = 0;
-        for (int slab = 0; slab < homes.slabs(); slab++) {
-            int first = Integer.compress(homes.home(slab, 0), blockBits) - firstBlocks[slab];
-            for (int block = firstBlocks[slab]; block < firstBlocks[slab + 1]; block++) {
-                if (present[block] != 0) {
-                    bits[(first + block) >>> 6] |= 1L << (first + block);
-                    used++;
-                }
-            }
-            all += Math.ceilDiv(homes.slots(slab).size(), Long.SIZE);
-        }
-        bits[bits.length - 1] |= 1L << Integer.compress(Homes.NONE, blockBits);
-        memory.add((long) Long.BYTES * bits.length);
-        return 2 * used <= all ? bits : null;
-    }
-
-    /** Clears many of a run's rows that have no member, at a third of what it costs to {@link #read} them. */
-    public MaskTest sieveFor(SlabView view) {
-        return (words, masks, count) -> {
-            Run.LinkedHomes linked = sieve == null ? null : view.run.retain(link);
-            if (linked != null) {
-                try (NativeMemory _ = linked.memory()) {
-                    linked.homes().keepAmong(sieve, -1, blockBits, words, masks, count);
-                }
-            }
-        };
     }
 
     public Link link() {
