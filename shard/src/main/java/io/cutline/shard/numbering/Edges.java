@@ -126,7 +126,7 @@ final class Edges {
 
     /** Takes the position of the last word, and gives it. */
     private int add(int last, int block, long more) {
-        long isNew = (blocks[last] - block) >> 31;
+        long isNew = ((long) blocks[last] - block) >> 63;
         int at = last - (int) isNew;
         edges[at] = (edges[last] & ~isNew) | more;
         blocks[at] = block;

@@ -58,7 +58,7 @@ record BitFields(MemorySegment memory, int bits) {
 
     /** Of the 64 numbers from this byte on, two from each load. */
     private long sumOfWord(long first) {
-        long both = (1L << 2 * bits) - 1;
+        long both = (1L << (2 * bits)) - 1;
         long pairs = 0;
         long seconds = 0;
         for (int pair = 0; pair < Long.SIZE / 2; pair++) {
@@ -95,8 +95,8 @@ record BitFields(MemorySegment memory, int bits) {
         int width = bits;
         for (int i = 0; i < count; i++) {
             long first = (long) Long.BYTES * width * words[i];
-            int from = (Long.numberOfTrailingZeros(masks[i]) & 63) * width >>> 3;
-            int to = (Long.SIZE - Long.numberOfLeadingZeros(masks[i])) * width >>> 3;
+            int from = ((Long.numberOfTrailingZeros(masks[i]) & 63) * width) >>> 3;
+            int to = ((Long.SIZE - Long.numberOfLeadingZeros(masks[i])) * width) >>> 3;
             into[i] = fields.get(Layouts.BYTE, first + from)
                     ^ fields.get(Layouts.BYTE, first + ((from + to) >>> 1))
                     ^ fields.get(Layouts.INT, first + to);
