@@ -35,6 +35,7 @@ public final class ConsoleEndpoints {
             "icon.svg",
             "main.js",
             "map.js",
+            "named.js",
             "pin.js",
             "plan.js",
             "queries.js",
