@@ -9,6 +9,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [The cut](cut.md). *Partly reversed: the hold is capped in [slow-nodes](slow-nodes.md).*
 - [A second clock](second-clock.md)
 - [Several queries at one cut, and a cut by its id](cuts-by-id.md)
+- [Named cuts](named-cuts.md)
 - [Readers as of a number](readers-as-of-a-number.md)
 - [Slow nodes and broken links](slow-nodes.md). *Partly reversed: its view of peers was merged with the others in [peer-health](peer-health.md).*
 - [A thousand nodes, apart from their queries](control-plane.md)

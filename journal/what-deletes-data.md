@@ -18,6 +18,7 @@ truncation of a file, and held each against that rule. This was reading, except 
 | `ReplicaFolder.setAside` | a second damaged replica, when one is aside | The same check has just passed again. |
 | `ManagedReplica.discard` | a replica that the metadata does not list | The metadata remembers deleting the index, or a listed voter's log reaches its commit mark. [It failed](bug-new-forgotten-replicas.md) after a loss of metadata. |
 | Lucene | old commits and merged segments | A later commit holds them. Segments without a commit are damage, and no writer is opened on them. |
+| `Archives` | superseded rows that were kept for [named cuts](named-cuts.md) | No pin in a commit sees them. `Caretaker` lets a pin go only on proof that it was deleted, or never promised. |
 | `DataFolder`, `SnapshotReceiver`, `SpillFolder`, `WarmUp`, pins and scratch | trash, half a snapshot, temporary files | None is the copy of record of anything. |
 | `BackupWriter` | an unfinished backup | It was never reported as made. |
 

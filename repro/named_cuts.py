@@ -103,7 +103,7 @@ class Story:
             time.sleep(1)
 
     def await_merges(self) -> None:
-        self.wait("no merge has dropped a row", lambda: self.must("GET", "/_cuts")["kept_versions"] > DOCUMENTS)
+        self.wait("no merge has dropped a row", lambda: self.must("GET", "/_cuts")["kept_versions"] > 2 * DOCUMENTS)
 
     def interrupt(self, seconds: float, method: str, name: str, body: Any = None) -> bool:
         """Whether the request had been acknowledged when the power failed."""
@@ -136,6 +136,8 @@ class Story:
         for number in range(800):
             self.must("POST", f"/orders/_update/{number % 20}", {"doc": {}, "upsert": {"padding": "x" * 200_000}})
         self.await_merges()
+        # A replica is rebuilt from the last checkpoint, and this is time for another.
+        time.sleep(45)
         for node in range(3):
             self.lab.kill(node)
             self.lab.wipe(node)
@@ -168,6 +170,7 @@ class Story:
         for node in (1, 2):
             self.lab.wipe(node)
             self.lab.start(node)
+        self.check()
 
     def finish(self) -> None:
         self.wait("a cut is half done", lambda: set(self.states().values()) <= {"ready"})

@@ -1,0 +1,66 @@
+# Named cuts
+
+**The problem.** An analyst wants month end's numbers again in March. A cut lasted ten minutes, because holding one holds the shard's floor down: every later version stays in the segments, with its end on the heap.
+
+## Where the rows stay
+
+Only the last was built. The others were ruled out by arithmetic.
+
+| option | why not |
+| --- | --- |
+| A lease that never ends | 12,000 superseded rows a second are 31 billion a month, nearly all of which the cut does not see |
+| Merges keep the rows that a pin sees | Only the right versions stay. But every other scan loads and skips them, and each costs over 8 bytes of heap |
+| Hard links to the commit's files | Simple, and fast to read. Once merges have rewritten the segments it is a second copy of the shard, most of it rows that never changed |
+| **Merges move those rows to archives** | Chosen. The shard's own segments are as they would be without the pin |
+
+An archive has the rows that were superseded between two pins, like a dead list of ZFS. So it needs no end versions: an earlier pin sees a prefix of it. When a pin goes, its archives pass to the one before, cut to that prefix.
+It is listed in the shard's commit, which can fall between its writing and the end of its merge. So it names its source segment, and counts only for a reader that lacks that.
+
+Two things were not obvious:
+
+- The side table stored every end below the floor as "the floor". After a restart, a pin would have seen rows that were deleted before it. Ends that a pin can tell apart are now exact.
+- Replicas merge at different times, so a row is in a segment on one and in an archive on another. A scan that resumes needs one order, and `Interleaving` merges the parts' batches by sequence number.
+
+## Two entries, not one
+
+With one entry, a follower could apply the writes after the cut, be cut off, merge, and meet the pin too late. It would then pass its lack on to every replica rebuilt from it. So a hold is logged first, and the cut taken afterwards.
+
+That cannot work for the cut of an earlier answer, which the console names. There the hold comes late, so every replica is asked whether it still has the rows, and commits. One that is made later and fails the same check is rebuilt.
+
+Queries ask for the pin's id, and not for a number. So a cut outlasts `accept-data-loss`, and a shard without the pin can only refuse.
+
+## The metadata only lists it
+
+The first plan released any pin that the metadata did not list, which would make a loss of the metadata delete month end. Each group now keeps a label with its pin, which names a state of the metadata that listed the cut.
+If today's state descends from that one, the cut was deleted. If not it was forgotten, and is listed again. A cut that is "being made" is likewise completed if every group has it, since its acknowledgement may be what was lost.
+
+Aliases and fields are frozen. With today's fields, `SELECT *`, a natural join or a bare name in a subquery could change its answer. The price is that a field which is mapped later can only be read from `_source`.
+
+## Reading
+
+Sharing the node's column cache would be faster on small data. But one query would put old keys into the join index's dictionary, and have every new segment build its columns and postings for an hour. So named cuts have a small cache of their own.
+
+`PinBenchmark`: one shard of orders, of which 35% are rewritten after the pin. One thread's CPU-ms, first and second scan, one run each on a busy machine. Neither side has a projection.
+
+| 8.3 million orders, 1 GB for the pins' cache | at the newest number | at the pin |
+| --- | ---: | ---: |
+| two columns | 154, 65 | 277, 74 |
+| 5,000 keys, 1.4 million rows | 3,179, 55 | 2,191, 34 |
+| two columns in order, as for an export | 76, 71 | 797, 574 |
+| `_source` in order | 19,197, 22,417 | 14,318, 14,126 |
+
+It kept 2.69 million versions in 127 MB, or 47 bytes each. The last row shows the noise. Interleaving costs 60 ns a row.
+A real node's cache cannot hold all its shards' keys. With 8 MB for 2 million orders, the scan by keys took 750 ms each time: 0.37 µs for each order, matching or not. For 4 billion that is 25 CPU-minutes a batch of keys, by arithmetic.
+
+| merges while 35% of 2 million orders are rewritten | CPU-s |
+| --- | ---: |
+| no pin | 7.5 |
+| one pin | 6.9 |
+| 24 pins, evenly among the writes | 23.6 |
+
+A merge passes over its segment once more for each pin that it archives for. Splitting in two steps would cure that, and was not built.
+
+## What the checks found
+
+- After the scans, the benchmark's heap stayed 270 MB higher. An evicted column still referred to its field, and so to its dictionary. The second cache now leaves the parts altogether.
+- `PinPropertyTest` failed on a write, and not on a pin. Snapshots had just made flushes keep overwritten tombstones, and in a flush of several segments such a one hid the newer row.
