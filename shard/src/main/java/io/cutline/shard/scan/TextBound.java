@@ -41,7 +41,7 @@ final class TextBound implements Scan.Sieve, AutoCloseable {
         boolean hasNulls = codes.hasNulls();
         int kept = 0;
         for (int i = 0; i < count; i++) {
-            if (hasNulls && codes.isNull(rows[i]) ? key.nullsFirst() : isWithin((int) read[i], bound)) {
+            if ((hasNulls && codes.isNull(rows[i])) ? key.nullsFirst() : isWithin((int) read[i], bound)) {
                 rows[kept++] = rows[i];
             }
         }
