@@ -57,6 +57,7 @@ public final class ColumnCache {
     private final AtomicLong lentBytes = new AtomicLong();
     private final Set<CachedColumn> columns = ConcurrentHashMap.newKeySet();
     private final Map<FieldName, SharedField> fields = new ConcurrentHashMap<>();
+    private final Map<FieldName, Long> numberedAtTicks = new ConcurrentHashMap<>();
     private final ReentrantLock trimming = new ReentrantLock();
 
     /** Of the {@linkplain #aside second cache}: the first one's parts that have columns in it. */
@@ -318,6 +319,15 @@ public final class ColumnCache {
         joinIndexExpectedUntil.accumulateAndGet(tick() + ticks, Math::max);
     }
 
+    /** Says that joins ask for the numbers of this key. About once a second. */
+    public void noteNumbered(UUID index, Column key) {
+        numberedAtTicks.put(new FieldName(index, key), tick());
+    }
+
+    public boolean isNumbered(UUID index, Column key) {
+        return numberedAtTicks.containsKey(new FieldName(index, key));
+    }
+
     public boolean expectsJoinIndex() {
         return tick() < joinIndexExpectedUntil.get();
     }
@@ -472,6 +482,7 @@ public final class ColumnCache {
                 columns.stream().collect(Collectors.groupingBy(CachedColumn::field));
         crowded |= isCrowded();
         long lastSweep = tick() - TICKS_BETWEEN_SWEEPS;
+        numberedAtTicks.values().removeIf(at -> at < lastSweep);
         fields.forEach((name, field) -> {
             List<CachedColumn> cached = byField.getOrDefault(field, List.of());
             long projectedRows = field.rowsProjectedSince(lastSweep);

@@ -213,6 +213,12 @@ public final class LocalNumberings implements Numberings {
         demands.values().removeIf(demand -> !demand.advance());
         for (ShardNumberings shard : shards.values()) {
             attempt(shard, shard::maintain);
+            shard.all().stream()
+                    .filter(copy -> !copy.isDropped())
+                    .forEach(copy -> room.cache()
+                            .noteNumbered(
+                                    shard.shard().settings().index(),
+                                    copy.epoch().key()));
             applied(shard);
         }
         for (Renewal renewal : renewals.values()) {

@@ -61,6 +61,15 @@ record Precedence(
         }
     }
 
+    /** Whether it has a key by which joins go by numbers, on either side. */
+    private boolean servesDeclinedJoins(Demand demand) {
+        return Stream.concat(Stream.of(demand.key), demand.wanted.fields().stream())
+                .anyMatch(field -> workshop.cache().isNumbered(demand.index, field.column())
+                        || joined.stream()
+                                .anyMatch(index -> index.key.equals(field)
+                                        && index.keeper.projection().isPresent()));
+    }
+
     private boolean isJoined(SharedField field) {
         return learners.stream().anyMatch(learner -> learner.field().equals(field) && !learner.isFull())
                 || joined.stream().anyMatch(demand -> demand.reads(field) && !demand.learner.isFull());
@@ -106,14 +115,14 @@ record Precedence(
         learners.stream()
                 .filter(learner -> !learner.isFull() && learner.ids().dictionary() != null)
                 .forEach(this::makeRoomFor);
-        if (workshop.cache().expectsJoinIndex()
-                || joined.stream().anyMatch(index -> index.isLarge() && index.isPending())) {
-            // Joins ask for these only until they have their index, which needs the cores and the memory.
-            plain.stream()
-                    .filter(demand ->
-                            demand.isLarge() && demand.keeper.projection().isEmpty())
-                    .forEach(Demand::forget);
-        }
+        boolean expected = workshop.cache().expectsJoinIndex()
+                || joined.stream().anyMatch(index -> index.isLarge() && index.isPending());
+        // Joins ask for these only while they lack their index, which needs the cores and the memory.
+        plain.stream()
+                .filter(demand -> demand.isLarge()
+                        && demand.keeper.projection().isEmpty()
+                        && (expected || servesDeclinedJoins(demand)))
+                .forEach(Demand::forget);
         for (Demand index : joined) {
             index.takeTickOfTakeover().ifPresent(tick -> {
                 plain.stream()

@@ -25,6 +25,7 @@ import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Keeps a node's join indices in files, a folder for each index, and reads them back as its shards open. Thread-safe. */
 final class SavedJoins implements AutoCloseable {
@@ -45,6 +46,8 @@ final class SavedJoins implements AutoCloseable {
     private static final int TICKS_UNTIL_DELETED = 60;
 
     private static final int TICKS_UNTIL_NEVER_OPENED = 1800;
+
+    private static final int QUIET_TICKS = 2;
 
     private final Workshop workshop;
     private final Projections projections;
@@ -194,10 +197,13 @@ final class SavedJoins implements AutoCloseable {
 
         private void start(State doing, Executor executor, IORunnable work) {
             state = doing;
+            long startTick = workshop.tick();
             executor.execute(() -> {
                 try (Deferrable.Hold _ = Deferrable.lock(working)) {
                     checkpoint();
                     work.run();
+                    LOG.atLevel(workshop.tick() - startTick > QUIET_TICKS ? Level.INFO : Level.DEBUG)
+                            .log("{} the join indices of {} took {} s", doing, index, workshop.tick() - startTick);
                 } catch (CancellationException _) {
                     LOG.debug("Gave up {} the join indices of {}", doing, index);
                 } catch (IOException | RuntimeException e) {
