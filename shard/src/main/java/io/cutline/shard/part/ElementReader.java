@@ -1,4 +1,7 @@
 package io.cutline.shard.part;
+import org.apache.lucene.util.BytesRef;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.ObjectVector;
@@ -18,6 +21,8 @@ import org.apache.lucene.index.BinaryDocValues;
  * are none, as in a memtable or before the field was mapped. For one thread.
  */
 final class ElementReader {
+    private static final int KEYWORDS_AT_ONCE = 128;
+
     private final ElementPart elements;
     private final Mapping.Field field;
     private final int firstListed;
@@ -47,6 +52,9 @@ final class ElementReader {
 
     /** As {@link Part#load}. */
     boolean load(int rows, Codes.Builder into) throws IOException {
+        if (into.dictionary() != null) {
+            return loadKeywords(rows, into);
+        }
         for (int row = into.size(); row < rows; row++) {
             if (!into.addValue(valueOf(row))) {
                 return false;
@@ -55,10 +63,39 @@ final class ElementReader {
         return true;
     }
 
+    /** A look-up waits for memory, and those of a batch wait together. */
+    private boolean loadKeywords(int rows, Codes.Builder into) throws IOException {
+        Queue<BytesRef> keywords = new ArrayDeque<>();
+        boolean[] isNull = new boolean[KEYWORDS_AT_ONCE];
+        while (into.size() < rows) {
+            int count = Math.min(rows - into.size(), isNull.length);
+            for (int i = 0; i < count; i++) {
+                Object value = valueOf(into.size() + i);
+                isNull[i] = value == null;
+                if (value != null) {
+                    keywords.add(value instanceof BytesRef utf8 ? BytesRef.deepCopyOf(utf8) : new BytesRef((String) value));
+                }
+            }
+            int[] codes = new int[keywords.size()];
+            if (!into.dictionary().internAll(keywords::poll, codes)) {
+                return false;
+            }
+            for (int i = 0, taken = 0; i < count; i++) {
+                if (isNull[i]) {
+                    into.addNull();
+                } else {
+                    into.add(codes[taken++]);
+                }
+            }
+        }
+        return true;
+    }
+
     /** As {@link Part#readText}. */
     int read(int[] rows, int count, Object[] into, int offset, IntPredicate admits) throws IOException {
         for (int i = 0; i < count; i++) {
-            Object value = valueOf(rows[i]);
+            Object found = valueOf(rows[i]);
+            Object value = found instanceof BytesRef utf8 ? utf8.utf8ToString() : found;
             if (!admits.test(sizeOf(value))) {
                 return i;
             }
@@ -72,7 +109,7 @@ final class ElementReader {
         return (int) Math.min(Integer.MAX_VALUE, ObjectVector.widthOf(value) / 2);
     }
 
-    /** What is neither text nor an array may be given as its code. */
+    /** What is neither text nor an array may be given as its code, and text as UTF-8 that lasts until the next call. */
     private Object valueOf(int row) throws IOException {
         if (row >= end) {
             open(elements.documentOf(row, document));
@@ -84,7 +121,7 @@ final class ElementReader {
             } else if (list != null && list.hasNext() && list.next(listed) && next == row) {
                 value = listed.text() == null
                         ? (Object) listed.code()
-                        : listed.text().utf8ToString();
+                        : listed.text();
             }
         }
         return value;

@@ -140,7 +140,9 @@ abstract class CountingAccumulator implements Accumulator {
         return kept;
     }
 
-    private static boolean mayHaveNulls(Vector values) {
+    private static boolean mayHaveNulls(Vector given) {
+        Decimals decimals = ObjectVector.decimalsOf(given);
+        Vector values = decimals == null ? given : decimals.units();
         return !(values instanceof LongVector longs && longs.nulls() == null)
                 && !(values instanceof DoubleVector doubles && doubles.nulls() == null);
     }

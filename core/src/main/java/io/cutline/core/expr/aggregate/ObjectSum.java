@@ -45,8 +45,35 @@ final class ObjectSum extends BoxedAccumulator {
             super.addValues(values, groups);
             return;
         }
-        super.addValues(
-                new ObjectVector(new Decimals(new LongVector(Type.BIGINT, totals, null), decimals.scale())), touched);
+        addTotals(totals, decimals.scale(), touched);
+    }
+
+    @Override
+    void addValues(Vector values, GroupRuns runs) {
+        Decimals decimals = ObjectVector.decimalsOf(values);
+        if (decimals == null || runs.groups().length > counts.length) {
+            super.addValues(values, runs);
+            return;
+        }
+        long[] units = decimals.units().values();
+        long[] totals = new long[runs.groups().length];
+        try {
+            for (int run = 0; run < totals.length; run++) {
+                long total = 0;
+                for (int row = runs.starts()[run], end = runs.starts()[run + 1]; row < end; row++) {
+                    total = Math.addExact(total, units[row]);
+                }
+                totals[run] = total;
+            }
+        } catch (ArithmeticException _) {
+            super.addValues(values, runs);
+            return;
+        }
+        addTotals(totals, decimals.scale(), runs.groups());
+    }
+
+    private void addTotals(long[] units, int scale, int[] groups) {
+        super.addValues(new ObjectVector(new Decimals(new LongVector(Type.BIGINT, units, null), scale)), groups);
     }
 
     @Override
