@@ -105,8 +105,8 @@ def send(node: http.client.HTTPConnection, method: str, path: str, body: str) ->
 
 
 def load(node: http.client.HTTPConnection, rows: Iterator[tuple[str, int, Any]], shards: int) -> None:
-    settings = {"number_of_shards": shards, "number_of_replicas": 0}
     for index, fields in MAPPINGS.items():
+        settings = {"number_of_shards": shards if index == "orders" else 4, "number_of_replicas": 0}
         send(node, "PUT", f"/{index}", json.dumps({"settings": settings, "mappings": {"properties": fields}}))
     while some := list(islice(rows, 5000)):
         bulk = "".join(f'{{"index":{{"_index":"{index}","_id":"{n}"}}}}\n{json.dumps(doc)}\n' for index, n, doc in some)
@@ -135,7 +135,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster", type=Path, help="the folder of a running cluster")
     parser.add_argument("--orders", type=int, default=1_000_000)
-    parser.add_argument("--shards", type=int, default=4)
+    parser.add_argument("--shards", type=int, default=4, help="of the orders")
     parser.add_argument("--repeats", type=int, default=40)
     parser.add_argument("--loaded", action="store_true", help="an earlier run has loaded so many orders")
     options = parser.parse_args()

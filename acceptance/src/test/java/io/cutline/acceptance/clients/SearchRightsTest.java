@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.tools.client.Login;
 import java.util.List;
-import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -35,35 +34,37 @@ class SearchRightsTest {
                 .containsExactly("403", "200");
     }
 
+    private static String sql(SecuredCluster cluster, Login login, String query) {
+        return cluster.send(login, "POST /_sql", "{'query': '" + query + "'}").body();
+    }
+
     @Test
     void aViewNeedsTheRightsToAllThatItReads(SecuredCluster cluster) {
         Login analyst = cluster.user("viewer", "'sales': 'read', 'own_*': 'admin'");
-        BiFunction<Login, String, String> sql = (login, query) ->
-                cluster.send(login, "POST /_sql", "{'query': '" + query + "'}").body();
-        sql.apply(cluster.admin, "CREATE VIEW open_sales AS TABLE sales");
-        sql.apply(cluster.admin, "CREATE VIEW own_pay AS TABLE payroll");
-        sql.apply(analyst, "CREATE VIEW own_sales AS TABLE open_sales");
-        sql.apply(cluster.admin, "CREATE VIEW own_mix AS SELECT * FROM own_sales, own_pay");
+        sql(cluster, cluster.admin, "CREATE VIEW open_sales AS TABLE sales");
+        sql(cluster, cluster.admin, "CREATE VIEW own_pay AS TABLE payroll");
+        sql(cluster, analyst, "CREATE VIEW own_sales AS TABLE open_sales");
+        sql(cluster, cluster.admin, "CREATE VIEW own_mix AS SELECT * FROM own_sales, own_pay");
         try {
-            assertThat(sql.apply(cluster.admin, "TABLE own_mix")).contains(SecuredCluster.SECRET);
-            assertThat(sql.apply(analyst, "TABLE own_sales")).contains(SecuredCluster.SECRET);
+            assertThat(sql(cluster, cluster.admin, "TABLE own_mix")).contains(SecuredCluster.SECRET);
+            assertThat(sql(cluster, analyst, "TABLE own_sales")).contains(SecuredCluster.SECRET);
             for (String query :
                     List.of("TABLE own_mix", "EXPLAIN TABLE own_pay", "CREATE VIEW own_copy AS TABLE own_pay")) {
-                assertThat(sql.apply(analyst, query)).contains("does not exist").doesNotContain("payroll");
+                assertThat(sql(cluster, analyst, query)).contains("does not exist").doesNotContain("payroll");
             }
             for (String table : List.of("pg_views", "information_schema.columns", "cutline.views")) {
-                assertThat(sql.apply(analyst, "TABLE " + table))
+                assertThat(sql(cluster, analyst, "TABLE " + table))
                         .contains("open_sales")
                         .doesNotContain("pay", "own_mix");
             }
             for (String change : List.of("CREATE VIEW other AS SELECT 1", "DROP VIEW open_sales CASCADE")) {
-                assertThat(sql.apply(analyst, change)).contains("lacks the admin right");
+                assertThat(sql(cluster, analyst, change)).contains("lacks the admin right");
             }
-            assertThat(sql.apply(analyst, "DROP VIEW own_sales CASCADE"))
+            assertThat(sql(cluster, analyst, "DROP VIEW own_sales CASCADE"))
                     .contains("other views depend")
                     .doesNotContain("own_mix");
         } finally {
-            sql.apply(cluster.admin, "DROP VIEW open_sales, own_pay CASCADE");
+            sql(cluster, cluster.admin, "DROP VIEW open_sales, own_pay CASCADE");
         }
     }
 
