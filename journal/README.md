@@ -121,6 +121,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Time zones](time-zones.md)
 - [What the groups of a regular expression capture](groups-of-a-match.md)
 - [Searches as SQL](search-as-sql.md)
+- [Saved views](saved-views.md)
 - [Templates, and indices that a write creates](templates.md)
 - [The console](console.md)
 - [Backup, and loading files](backup.md)

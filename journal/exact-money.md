@@ -27,3 +27,8 @@ then gave the same values and sources, after more writes and a restart too.
 
 Such a field keeps its verdicts and its rounding, by which `1.005` is 1.00, since its log must replay as it ran. New fields have the option `DECIMAL`, and go by the digits.
 At first the mapping did not show the difference. A restore so made a new field of an old one: `1.005` became 1.01, and a value at the very edge was refused. The comparison with the backup goes by sources, and could not notice. Hence `"round_by_digits": false`.
+
+A backup of format 2 was written before that option, and OpenSearch's mappings never have it, so `restore` and `import` add it. Negative halves had moved too: -0.125 was -0.12, and became -0.13.
+Backups of ba9da66c have no such field, and get `"coerce": false`, which is how that build read every value.
+
+With 25 million lines, `sum(qty * price)` took 1.23 and 1.33 times a `long`'s, over HTTP and `psql`. A `long` was summed by runs of one group, and decimals by rows. By runs they took 0.96 to 1.18 times.

@@ -54,7 +54,7 @@ With more room its seed, 253988466, took about 205 s with no violation, and that
 
 ## Left open
 
-- `bin/fuzz sql` stops on one of its seeds, where four calls of `to_regtype` allocate more than its bound.
+- `bin/fuzz sql` stopped on one of its seeds, where four calls of `to_regtype` allocated 105 MB. Each use of the value planned its subqueries again, and an `IN` was three of those. With fewer it takes 44 MB.
 - `GROUP BY date_trunc('hour', at)` outside UTC took 228 ms against 101, in one run before a look-up was taken out.
 
 [What the merged code costs](what-the-fixes-cost.md) has the timings.

@@ -56,4 +56,10 @@ Counting the columns in the memtable's size would have flushed it sooner, but no
 - Documents that are filtered by `EXISTS` over their elements are read from their parts, and not from a projection.
 - The joins that [the manual](../docs/documents.md#nested-fields) lists still send ids. An element's `text` has no terms.
 - A backup does not know which documents fit a nested field. `restore` maps those first, and starts again with them last if a document is refused.
-- Nothing was timed on a shard of the real size.
+
+## A shard of the real size
+
+With 25 million lines, the first query of a SKU took 18 and 21 s. Half of that was the dictionary waiting for memory, once for each line. Looked up in batches it takes 8.4 s, which for each row is still 2.5 times an order's keyword.
+
+Spend by line first took 4.7 to 7.3 times as long as by order, for three times the rows. The suppliers had one shard, so all lines fell into one slab, which a heap of 3 GB could not sort, and the join went by its keys.
+With four shards of suppliers it takes 0.8 to 1.4 times as long.

@@ -62,7 +62,7 @@ A delete expects the sequence number that the cut showed, in any term, since a s
 
 ## What a second look found
 
-Deletes under a flood of rewrites and a killed node lost none of 6,065 documents that had to stay, and an index that was made again kept all of its own. The retry after 429 has still not been seen: a flood of bulks was refused at the port, and no delete was.
+Deletes under a flood of rewrites and a killed node lost none of 6,065 documents that had to stay, and an index that was made again kept all of its own. The retry after 429 was not seen: a flood of bulks was refused at the port, and no delete was.
 The faults were in what a request meant, and each deleted documents that its writer had spared:
 
 - `logs-*,-logs-current` and `must_not` of `_index` went only by an index's own name, and not by its aliases.
@@ -71,3 +71,35 @@ The faults were in what a request meant, and each deleted documents that its wri
 
 Eight searches of 7 KB ended a node with a heap of 512 MB. Each had 300 `exists` of an object with 450 fields. That is under the limit on characters, but its pieces took tens of bytes a character, and were charged at 4, afterwards.
 A limit on that one query would have left the next, such as 65,000 dates that each stand for a period. So every piece is charged as it is made.
+
+## Fields that are not mapped, again
+
+Searches still trusted `dynamic` for older documents. Looking for the whole kind found two more: a field that only another of the indices maps, and `exists` of an object. Deletes refused all three.
+But the belief about revision 0 was wrong. Creating an index already makes revision 1, so a delete trusted no index at all, and the same rule would have refused searches of indices that had always been dynamic.
+
+| option | |
+| --- | --- |
+| Look in the sources | Right, but 3 µs a row for a misspelled name. Not built. |
+| Look only while the index is small | A search would pass its tests and fail in production. Not built. |
+| **The mapping records where it has always been dynamic** | Chosen. Searches and deletes share the rule. |
+
+A restore sets `dynamic` last, so it has to state what the backup's mapping knew. Hence `always_dynamic` is an option.
+
+## The four slow shapes
+
+One shard of 8.3 million orders, on two cores of a busy machine. Medians of 3 to 8, in ms, one build after the other. Each change serves its own rows.
+
+| | before | after | what changed |
+| --- | ---: | ---: | --- |
+| first by a keyword | 3,229 | 204 to 229 | `TextBound` drops a row by its code, before its `_id` is read |
+| 100 after a time | 1,447 | 443 to 536 | an `OR` is tested on codes, and the sort's bound comes before the evaluator |
+| days in Berlin | 830 | 326 to 418 | `RegionOffsets`, and no boxing |
+| `12h` in Berlin | 8,187 | 455 to 548 | those, and one `date_bin` with a zone in place of a `CASE` of many calls |
+| `stats` of a date | 2,234 | 131 to 162 | `epoch_ms` in place of a `numeric` for each row |
+
+Testing an `OR` twice might have slowed one that passes every row. It took 147 to 173 ms, against 154 and 211, and two others took half their time or less. All five searches still read a whole column, which OpenSearch need not for the first two.
+
+## The retry after 429
+
+24 deletes at once, with batches of 5 MB, never filled the leader's 64 MB, on one index or on 24. So it was run by hand on a node whose `WriteGate` was changed to refuse two calls of deletes in five.
+Exactly the matches were deleted and counted, with `max_docs` too. No test has it.

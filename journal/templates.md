@@ -17,4 +17,7 @@ What went wrong:
 Its task was run three times on 20,000 records, each time with another of three nodes killed. Two runs ended with the right sums. In the third it sent again a write that had been applied, got 409 for an equal external version, and stopped, as it
 does by default and warns of at its start. That 409 is what `external` means, so it stays.
 
-**Not done.** Logstash's own templates need `dynamic_templates` and `geo_point`. Arrays in a sink's records need a template.
+**Logstash.** Its template without ECS needs `dynamic_templates`, which are built, and a `geo_point`, which in a template is no column.
+That for ECS has some 1,100 fields, and does not say which are arrays. To accept it would turn one refusal at the start into a dropped event for each that has `tags`.
+
+**Not done.** Arrays in a sink's records need a template.

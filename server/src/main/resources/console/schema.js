@@ -3,8 +3,9 @@ import { query } from './api.js';
 import { byId, html } from './dom.js';
 import { quoted } from './words.js';
 
-const FIELDS = `SELECT i.index_name, field_name, data_type FROM cutline.indices i LEFT JOIN cutline.fields ON index_oid = oid
-                ORDER BY shards DESC, 1, number`;
+const FIELDS = `SELECT t.table_name, column_name, data_type
+                FROM cutline.tables t LEFT JOIN cutline.indices USING (oid) LEFT JOIN cutline.columns ON table_oid = oid
+                ORDER BY shards DESC NULLS LAST, 1, number`;
 const PATIENCE_MS = 10_000;
 
 /** With more columns than this in all, the indices start folded. */

@@ -50,7 +50,9 @@ class SearchRightsTest {
             assertThat(sql(cluster, analyst, "TABLE own_sales")).contains(SecuredCluster.SECRET);
             for (String query :
                     List.of("TABLE own_mix", "EXPLAIN TABLE own_pay", "CREATE VIEW own_copy AS TABLE own_pay")) {
-                assertThat(sql(cluster, analyst, query)).contains("does not exist").doesNotContain("payroll");
+                assertThat(sql(cluster, analyst, query))
+                        .contains("does not exist")
+                        .doesNotContain("payroll");
             }
             for (String table : List.of("pg_views", "information_schema.columns", "cutline.views")) {
                 assertThat(sql(cluster, analyst, "TABLE " + table))

@@ -1,7 +1,4 @@
 package io.cutline.shard.part;
-import org.apache.lucene.util.BytesRef;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.ObjectVector;
@@ -10,11 +7,14 @@ import io.cutline.shard.document.ElementValues;
 import io.cutline.shard.shape.Cell;
 import io.cutline.shard.shape.ValueList;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * Reads one field of a part's elements, for rows that rise: from a segment's {@link ElementLists}, and from the sources where there
@@ -73,7 +73,8 @@ final class ElementReader {
                 Object value = valueOf(into.size() + i);
                 isNull[i] = value == null;
                 if (value != null) {
-                    keywords.add(value instanceof BytesRef utf8 ? BytesRef.deepCopyOf(utf8) : new BytesRef((String) value));
+                    keywords.add(
+                            value instanceof BytesRef utf8 ? BytesRef.deepCopyOf(utf8) : new BytesRef((String) value));
                 }
             }
             int[] codes = new int[keywords.size()];
@@ -119,9 +120,7 @@ final class ElementReader {
             if (parsed != null) {
                 value = parsed.next();
             } else if (list != null && list.hasNext() && list.next(listed) && next == row) {
-                value = listed.text() == null
-                        ? (Object) listed.code()
-                        : listed.text();
+                value = listed.text() == null ? (Object) listed.code() : listed.text();
             }
         }
         return value;

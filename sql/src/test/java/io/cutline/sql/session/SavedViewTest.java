@@ -62,7 +62,8 @@ class SavedViewTest {
         node.queryBytes = 16 << 20;
         run("CREATE VIEW v0 AS TABLE buyers");
 
-        assertThatThrownBy(() -> IntStream.range(0, 20).forEach(i -> run("CREATE VIEW v%d AS TABLE v%d UNION ALL TABLE v%<d".formatted(i + 1, i))))
+        assertThatThrownBy(() -> IntStream.range(0, 20)
+                        .forEach(i -> run("CREATE VIEW v%d AS TABLE v%d UNION ALL TABLE v%<d".formatted(i + 1, i))))
                 .hasMessageContaining("query_memory");
     }
 }
