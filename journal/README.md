@@ -66,6 +66,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Ten times the data, and shards of real size](real-size.md). *Partly reversed: its projections and dictionaries were replaced in [node-projection](node-projection.md).*
 - [One projection for all of a node's shards](node-projection.md). *Partly reversed: its layout was replaced in [join-index-layout](join-index-layout.md).*
 - [The join index on a worker: slabs](join-index-layout.md)
+- [Scanning the join index for less](join-index-scan.md)
 - [Saving join indices](join-index-files.md)
 - [Fifty bytes a row](fifty-bytes.md)
 - [Lean segments](lean-segments.md)
