@@ -83,11 +83,12 @@ record LocatedScan(
     private Members fetch(NumberedScans numbered, Origin origin, List<NumberSet> sets, Context context) {
         var scan = (Pipeline.Scan) pipeline.source();
         long bytes = sets.stream().mapToLong(NumberSet::sizeInBytes).sum();
-        return numbered.fetch(
+        return numbered.fetchLocated(
                 scan.withKeys(Lists.filter(scan.keys(), other -> !other.equals(key))),
                 origin.key(),
+                values,
                 sets,
-                Optional.of(new KeySet.Located(key.table(), values.size(), bytes)),
+                new KeySet.Located(key.table(), values.size(), bytes),
                 pipeline,
                 context);
     }

@@ -145,7 +145,7 @@ final class NumberedJoinRun {
 
     /** The values of some of the driving side's members. */
     Members fetch(List<NumberSet> numbers, Context context) {
-        return numbered.fetch(driver().origin(), driver().key(), numbers, Optional.empty(), tableOf(driver()), context);
+        return numbered.fetch(driver().origin(), driver().key(), numbers, tableOf(driver()), context);
     }
 
     /** Joins these members, one lot for each side, and finishes the sink. */

@@ -1,6 +1,7 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Vector;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.task.ByNumbers;
@@ -8,13 +9,16 @@ import io.cutline.exec.task.ScanReply;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.StageSplit;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Selection;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The scans by numbers that one pipeline tries. If a node declines one, none of them counts, and the pipeline goes by its keys. */
@@ -61,29 +65,65 @@ final class NumberedScans {
      * @param shown the pipeline of the plan that the scan stands for
      */
     Members select(Pipeline.Scan origin, ByNumbers.Select asked, Pipeline shown, Context context) {
-        return ask(origin, asked, List.of(), shown, List.of(), context);
+        return Members.of(origin.types(), ask(origin, asked, List.of(), shown, List.of(), context, giveUp(origin)));
     }
 
-    /** The same among some numbers, as {@link ByNumbers.Fetch} describes. */
-    Members fetch(
+    /** The same among some numbers. */
+    Members fetch(Pipeline.Scan origin, Column key, List<NumberSet> sets, Pipeline shown, Context context) {
+        var asked = new ByNumbers.Fetch(key, sizeOf(sets), false, Optional.empty());
+        return Members.of(origin.types(), ask(origin, asked, sets, shown, List.of(), context, giveUp(origin)));
+    }
+
+    /**
+     * The same among the numbers that a join index has for some keys, and any newer ones. A shard that does not know that index's
+     * epoch finds the keys by itself, so that one such never sends all the others to look them up in their columns.
+     */
+    Members fetchLocated(
             Pipeline.Scan origin,
             Column key,
+            Vector keys,
             List<NumberSet> sets,
-            Optional<KeySet.Located> located,
+            KeySet.Located sent,
             Pipeline shown,
             Context context) {
-        var asked = new ByNumbers.Fetch(
-                key, sets.stream().mapToLong(NumberSet::size).sum(), located.isPresent());
-        return ask(origin, asked, sets, shown, List.copyOf(located.stream().toList()), context);
+        List<ShardCursor> declined = new ArrayList<>();
+        var byNumbers = new ByNumbers.Fetch(key, sizeOf(sets), true, Optional.empty());
+        List<Selection> found = ask(origin, byNumbers, sets, shown, List.of(sent), context, declined::addAll);
+        if (!declined.isEmpty()) {
+            declined.sort(Comparator.comparingInt(ShardCursor::shard));
+            var rest = new Pipeline.Scan(
+                    origin.index(),
+                    origin.spec(),
+                    origin.keys(),
+                    origin.estimate(),
+                    Optional.of(new Pipeline.Rest(declined)));
+            var byKeys = new ByNumbers.Fetch(key, keys.size(), true, Optional.of(keys));
+            found.addAll(
+                    ask(rest, byKeys, List.of(), new Pipeline(rest, List.of()), List.of(), context, giveUp(origin)));
+            scans.note(declined.size() + " shards of " + origin.index() + " found the keys' numbers themselves");
+        }
+        return Members.of(origin.types(), found);
     }
 
-    private Members ask(
+    private static long sizeOf(List<NumberSet> sets) {
+        return sets.stream().mapToLong(NumberSet::size).sum();
+    }
+
+    private static Consumer<List<ShardCursor>> giveUp(Pipeline.Scan origin) {
+        return shards -> {
+            throw new Declined(
+                    "shard " + shards.getFirst().shard() + " of " + origin.index() + " had no numbers at this cut");
+        };
+    }
+
+    private List<Selection> ask(
             Pipeline.Scan origin,
             ByNumbers asked,
             List<NumberSet> fetched,
             Pipeline shown,
             List<KeySet> sent,
-            Context context) {
+            Context context,
+            Consumer<List<ShardCursor>> onDecline) {
         List<Selection> selections = new ArrayList<>();
         Memory held = context.memory().part();
         NumberedScan reader = new NumberedScan() {
@@ -108,7 +148,7 @@ final class NumberedScans {
             @Override
             public void take(ScanReply.Rows page) {
                 if (!page.declined().isEmpty()) {
-                    throw new Declined("a shard of " + origin.index() + " had no numbers at this cut");
+                    onDecline.accept(page.declined());
                 }
                 // Members cannot spill, and a table of keys can.
                 if (!held.trySet(held.used()
@@ -121,6 +161,6 @@ final class NumberedScans {
             }
         };
         scans.run(origin, List.of(), List.of(), context, new Scans.Reader(reader), _ -> true);
-        return Members.of(origin.types(), selections);
+        return selections;
     }
 }

@@ -181,7 +181,7 @@ final class ScanStage implements Stage<Packed> {
     private boolean isWorthTrying(String node) {
         Peer peer = exchanges.health.peer(node);
         return !peer.isSuspect()
-                || (job.byJoinIndex()
+                || ((job.byJoinIndex() || !job.fetched().isEmpty())
                         && !peer.isDead()
                         && peer.unansweredNanos() < limits().hedgeAfter().toNanos());
     }

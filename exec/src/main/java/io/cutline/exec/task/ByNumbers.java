@@ -1,6 +1,8 @@
 package io.cutline.exec.task;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Vector;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.join.IndexJoin;
@@ -29,9 +31,14 @@ public sealed interface ByNumbers {
      * As {@link Select}, among some numbers only. Those come with the requests, so that each node gets only its own.
      *
      * @param withNewer whether all the numbers beyond a set's extent are among them too
+     * @param keys if present, no numbers come, and each shard finds those that spell these
      */
     @Tag(1)
-    record Fetch(Column key, long size, boolean withNewer) implements ByNumbers {}
+    record Fetch(
+            Column key,
+            long size,
+            boolean withNewer,
+            @Added(tag = 0) Optional<Vector> keys) implements ByNumbers {}
 
     /** The rows that join some numbers of other indices. A cursor's batch is then a place of the first join. */
     @Tag(2)

@@ -148,6 +148,10 @@ public record Fragment(
         }
         if (numbers.isPresent()) {
             shape = 31 * shape + Long.numberOfLeadingZeros(numbers.get().size()) / 2;
+            shape += numbers.get() instanceof ByNumbers.Fetch fetch
+                            && fetch.keys().isPresent()
+                    ? Long.SIZE
+                    : 0;
         }
         for (Step step : steps) {
             shape = 31 * shape + step.getClass().getAnnotation(Tag.class).value();

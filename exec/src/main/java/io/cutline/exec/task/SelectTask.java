@@ -55,9 +55,13 @@ final class SelectTask extends NumbersTask {
                     request.fetched(), set -> set.extent().name().shard());
             readEach(
                     Lists.map(shards, shard -> new ShardBatch(List.of(shard))),
-                    fetch.size() > MANY_FETCHED,
-                    one -> fetch(
-                            scanner, one.getFirst(), byShard.get(one.getFirst().shard()), fetch.withNewer(), account));
+                    fetch.size() > MANY_FETCHED || fetch.keys().isPresent(),
+                    one -> fetch.keys()
+                            .map(keys -> scanner.find(one.getFirst(), keys))
+                            .orElseGet(
+                                    () -> Optional.of(byShard.get(one.getFirst().shard())))
+                            .map(set -> fetch(scanner, one.getFirst(), set, fetch.withNewer(), account))
+                            .orElseGet(() -> declinedBy(one.getFirst())));
         } else {
             var select = (ByNumbers.Select) asked;
             NumberScanner scanner = fragment.numberScanner(select.key());
@@ -137,7 +141,7 @@ final class SelectTask extends NumbersTask {
                 Ints.concat(set.numbers(), IntStream.range(known.count(), end).toArray());
         Optional<NumberScanner.Found> found = seen.flatMap(_ -> scanner.fetch(reader, known.name(), numbers, account));
         if (found.isEmpty()) {
-            return new Selection(new Batch(0, List.of()), List.of(), List.of(reader.shard()));
+            return declinedBy(reader);
         }
         int[] passed = found.get().places().clone();
         for (int i = 0; i < passed.length; i++) {
@@ -148,6 +152,10 @@ final class SelectTask extends NumbersTask {
                 passed,
                 IntStream.range(0, passed.length).toArray());
         return new Selection(found.get().rows(), List.of(members), List.of());
+    }
+
+    private static Selection declinedBy(ShardReader reader) {
+        return new Selection(new Batch(0, List.of()), List.of(), List.of(reader.shard()));
     }
 
     @Override

@@ -300,7 +300,9 @@ class IndexJoinTest {
         try (Execution execution =
                 cluster.start("n0", count(join(Kind.LEFT, scan("orders", 10), scan("suppliers", SUPPLIERS))))) {
             assertThat(TestCluster.rows(execution)).containsExactly(List.of(1000L));
-            assertThat(String.join("\n", execution.analysis())).contains("went by its keys");
+            assertThat(String.join("\n", execution.analysis()))
+                    .contains("6 shards of suppliers found the keys' numbers themselves")
+                    .doesNotContain("went by its keys");
         }
     }
 

@@ -21,7 +21,7 @@ import org.slf4j.event.Level;
 /** One replica's copy of an epoch. It is first awaited, then ready, and in the end dropped, which any failure hastens. Thread-safe. */
 final class LocalEpoch {
     private static final Logger LOG = LoggerFactory.getLogger(LocalEpoch.class);
-    private static final int ROWS_WORTH_A_LINE = 100_000;
+    static final int ROWS_WORTH_A_LINE = 100_000;
 
     /** From a large shard's first numbers until other nodes have built their join indices. */
     private static final int TICKS_UNTIL_JOINED = 300;

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 /** The numberings of a node's shards. It counts the scans that ask for them, proposes epochs, and has them prepared in the background. */
 public final class LocalNumberings implements Numberings {
     private static final Logger LOG = LoggerFactory.getLogger(LocalNumberings.class);
+    private static final int TICKS_BETWEEN_LINES = 10;
 
     private final ProjectionMode mode;
     private final Room room;
@@ -42,6 +43,8 @@ public final class LocalNumberings implements Numberings {
     private final Map<Keyed<UUID>, Demand> demands = new ConcurrentHashMap<>();
     private final Map<Keyed<ShardNumberings>, Renewal> renewals = new ConcurrentHashMap<>();
     private final Proposals proposals = new Proposals();
+
+    private volatile long nextLineTick;
 
     private record Keyed<T>(T owner, Column key) {}
 
@@ -163,11 +166,27 @@ public final class LocalNumberings implements Numberings {
     @Override
     public Optional<Extent> extent(ShardReader reader, Extent learnt) {
         PartsReader parts = (PartsReader) reader;
-        return Optional.ofNullable(shards.get(parts.source()))
-                .flatMap(shard -> shard.named(learnt.name()))
-                .filter(epoch -> epoch.confirms(learnt))
-                .flatMap(_ -> open(parts, learnt.name()))
-                .map(LocalNumberings::extentOf);
+        Optional<ShardNumberings> shard = Optional.ofNullable(shards.get(parts.source()));
+        Optional<LocalEpoch> named = shard.flatMap(known -> known.named(learnt.name()));
+        Optional<LocalEpoch> confirmed = named.filter(epoch -> epoch.confirms(learnt));
+        Optional<Extent> seen =
+                confirmed.flatMap(_ -> open(parts, learnt.name())).map(LocalNumberings::extentOf);
+        if (seen.isEmpty() && parts.source().count() >= LocalEpoch.ROWS_WORTH_A_LINE && room.tick() >= nextLineTick) {
+            nextLineTick = room.tick() + TICKS_BETWEEN_LINES;
+            LOG.info(
+                    "A join at {} asked for {}, but this replica {}. It has {}",
+                    reader.seqNo(),
+                    learnt,
+                    named.isEmpty()
+                            ? "lacks that epoch"
+                            : confirmed.isEmpty() ? "has not given all those numbers" : "cannot read that epoch then",
+                    shard.stream()
+                            .flatMap(known -> known.all().stream())
+                            .flatMap(epoch -> epoch.numbering().stream())
+                            .map(Numbering::name)
+                            .toList());
+        }
+        return seen;
     }
 
     private static Extent extentOf(NumberedReader reader) {

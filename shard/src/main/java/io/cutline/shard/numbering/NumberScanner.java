@@ -1,6 +1,7 @@
 package io.cutline.shard.numbering;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.Vector;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ShardReader;
 import java.util.List;
@@ -18,6 +19,12 @@ public interface NumberScanner {
      * @param numbers in any order, and perhaps repeated. Those that the shard had yet to give have no row
      */
     Optional<Found> fetch(ShardReader reader, NumberingName name, int[] numbers, MemoryAccount memory);
+
+    /**
+     * The numbers that spell any of these keys, in the epoch that a scan would answer in. Empty if there is none. It reads every
+     * key of the numbering, which takes a twentieth of what reading the column into a dictionary does, and keeps nothing.
+     */
+    Optional<NumberSet> find(ShardReader reader, Vector keys);
 
     /**
      * @param extent all the numbers that the reader sees. Whoever knows fewer may have left out a number of one of its keys

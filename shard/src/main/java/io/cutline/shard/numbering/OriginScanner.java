@@ -3,11 +3,14 @@ package io.cutline.shard.numbering;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Vector;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.scan.PartScan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,6 +86,18 @@ final class OriginScanner implements NumberScanner {
         return node.open((PartsReader) reader, name).map(opened -> {
             try (opened) {
                 return fetch(opened, numbers, memory);
+            }
+        });
+    }
+
+    @Override
+    public Optional<NumberSet> find(ShardReader reader, Vector keys) {
+        return node.open((PartsReader) reader, key).map(opened -> {
+            try (opened) {
+                int[] numbers = opened.numbersOf(Spelling.keysOf(keys));
+                return NumberSet.of(opened.extent(), numbers, new int[numbers.length]);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
         });
     }

@@ -9,6 +9,9 @@ import io.cutline.shard.column.Coding;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -86,6 +89,27 @@ public record Spelling(NumberingName name, int from, int[] lengths, byte[] bytes
             offset += length;
         }
         return keys.build();
+    }
+
+    /** Every spelling of the values that are not NULL. A double's zero has two. */
+    static Set<BytesRef> keysOf(Vector values) {
+        Set<BytesRef> keys = new HashSet<>();
+        for (int row = 0; row < values.size(); row++) {
+            switch (values.get(row)) {
+                case null -> {}
+                case String text -> keys.add(new BytesRef(text));
+                case Double number
+                when number == 0 -> keys.addAll(List.of(ofCode(Coding.of(0.0)), ofCode(Coding.of(-0.0))));
+                case Object other -> keys.add(ofCode(Coding.of(other)));
+            }
+        }
+        return keys;
+    }
+
+    static BytesRef ofCode(long code) {
+        BytesRef key = new BytesRef(new byte[Long.BYTES]);
+        BitUtil.VH_LE_LONG.set(key.bytes, 0, code);
+        return key;
     }
 
     /** For a key that is not NULL. */

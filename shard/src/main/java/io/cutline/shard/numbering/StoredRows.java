@@ -19,7 +19,6 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOConsumer;
 
@@ -102,9 +101,7 @@ final class StoredRows {
             }
             Codes codes = codes(some, key);
             for (int row : some.rows()) {
-                BytesRef code = new BytesRef(new byte[Long.BYTES]);
-                BitUtil.VH_LE_LONG.set(code.bytes, 0, codes.get(row));
-                out.accept(codes.isNull(row) ? null : code);
+                out.accept(codes.isNull(row) ? null : Spelling.ofCode(codes.get(row)));
             }
         }
     }
