@@ -31,7 +31,7 @@ A join also waits for up to 16 permutations, where it waited for one.
 
 When all filters moved from `country` to `employees`, on one node with 8 real-size shards, the 64 shards took 165 s to follow, and no join was declined. Sets fell from 1,392 kB to 39, and a `spend` from 70 ms to 10. Those by `country` rose from 107 kB to 1,438.
 
-**Relays by bytes.** Four relays send seven copies in a row where the coordinator sent sixteen. They are used above 4 MB in all. That figure assumes a link of 100 to 200 MB/s, and has not been fitted.
+**Relays by bytes.** Four relays send seven copies in a row where the coordinator sent sixteen. They are used above 4 MB in all. The eighth's machines sent 300 MB/s, at which that takes 14 ms. The figure has not been fitted.
 
 ## Choosing replicas
 
@@ -51,6 +51,22 @@ use nearly half of the 1% that may be slow, whatever else is done.
 - Above 500,000 rows the join is divided, and a task did not know which index was the largest. So the very largest went by text.
 - One query took 16 s, to build the `domain` codes of every segment in which it found a row. That is the likely cause of the eighth's p99 of 830 ms. Few rows are now read from the segment.
 - **Not built:** leaving the key out of what origins send back, for about a tenth. Dividing smaller joins among nodes would move the limit to some 150,000 rows, but estimates are too coarse for that.
+
+## One shard that declines
+
+On the eighth, a `latest` now and then took 12 to 18 s, and held up all others. One shard had declined the numbers that a join index gave it. So 96 keys went as text to all 64, and each read its whole column into a dictionary.
+Such a shard now reads the keys of its own numbering once, and the others' answers stand. **Why it declined was not found.** It happened while that set was sorting a new epoch, and a replica now logs what it lacked.
+
+## What was timed
+
+`standard` on ten nodes with one copy, 300 joins and 20,000 writes a second, on 32 quiet cores, three runs each, before and after e469ba25. That commit has the shared tags, the keys that come with their numbers, and each node's own numbers to fetch.
+
+| | busy cores | p50 ms | p99 ms |
+| --- | --- | --- | --- |
+| before | 14.4 to 15.4 | 12.3 to 13.3 | 41 to 45 |
+| after | 14.3 to 14.8 | 12.1 to 12.7 | 40 to 65 |
+
+**It shows no gain.** There a set has a few dozen keys and a round trip costs little. None of these changes has been timed by itself at the size that it is for.
 
 ## Other joins
 
