@@ -21,6 +21,7 @@ import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.JoinScanner;
 import io.cutline.shard.join.NumberSource;
 import io.cutline.shard.join.Origin;
+import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberSet;
 import java.io.IOException;
@@ -57,6 +58,7 @@ class IndexJoinTest {
 
     private TestCluster cluster;
     private volatile boolean declining;
+    private volatile boolean comesSoon;
     private volatile List<NumberSet> lastSets = List.of();
 
     enum Mishap {
@@ -306,6 +308,19 @@ class IndexJoinTest {
         }
     }
 
+    @Test
+    void aJoinThatEveryReplicaDeclinesWaitsForAnIndexThatIsWorthIt() throws IOException {
+        start(TestCluster.SETTINGS);
+        declining = true;
+        comesSoon = true;
+        try (Execution execution = cluster.start("n0", count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)))) {
+            assertThat(TestCluster.rows(execution))
+                    .containsExactly(List.of((long) joinedOrders(Kind.INNER).size()));
+            assertThat(String.join("\n", execution.analysis())).doesNotContain("went by its keys");
+        }
+        assertThat(declining).isFalse();
+    }
+
     private static NumberSet noneAmong(int lostNumbers, Extent known) {
         Extent stale = new Extent(known.name(), known.count() + lostNumbers, ~known.digest(), known.next());
         return NumberSet.of(stale, new int[0], new int[0]);
@@ -324,6 +339,19 @@ class IndexJoinTest {
             JoinScanner scanner = real.scanner(index, spec, joins, memory);
             return (readers, from, to, account) ->
                     declining ? Optional.empty() : scanner.open(readers, from, to, account);
+        }
+
+        @Override
+        public Readiness readiness() {
+            return new Readiness() {
+                @Override
+                public boolean isWorthAwaiting(UUID index) {
+                    if (comesSoon) {
+                        declining = false;
+                    }
+                    return comesSoon;
+                }
+            };
         }
 
         @Override

@@ -101,6 +101,7 @@ final class Demand {
 
     private volatile boolean scheduled;
     private volatile boolean large;
+    private volatile boolean veryLarge;
     private volatile boolean forgotten;
 
     /** Whether work that began on idle cores must keep one, since a node that lacks what follows it may have none to spare. */
@@ -209,6 +210,11 @@ final class Demand {
 
     /** The first joins that lack it are not kept waiting, since there may be no more. */
     boolean isWorthAwaiting() {
+        if (veryLarge
+                && keeper.projection().isPresent()
+                && Stream.concat(Stream.of(learner), wanted.links().stream()).anyMatch(Learner::isCatchingUp)) {
+            return true;
+        }
         long lacked = workshop.tick() - sufficedAtTick;
         return lacked >= TICKS_UNTIL_AWAITED
                 && lacked < TICKS_UNTIL_IDLE
@@ -383,7 +389,8 @@ final class Demand {
         }
         long rows = Workshop.rowsOf(shards);
         large = rows >= workshop.manyRows();
-        if (!workshop.areVeryMany(rows) || keeper.serves()) {
+        veryLarge = workshop.areVeryMany(rows);
+        if (!veryLarge || keeper.serves()) {
             sufficedAtTick = workshop.tick();
         }
         wanted.forgetIdle(learner == null ? TICKS_UNTIL_IDLE : TICKS_UNTIL_JOIN_IDLE);

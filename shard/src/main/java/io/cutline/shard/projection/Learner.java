@@ -97,6 +97,7 @@ public final class Learner {
     private long usedAtTick;
     private boolean full;
     private long fullAtTick;
+    private long trustedFromTick;
 
     Learner(
             Origin origin,
@@ -344,6 +345,7 @@ public final class Learner {
                     workshop.cache().budgetBytes() >> 20);
         }
         full |= noRoom;
+        trustedFromTick = workshop.tick() + TICKS_IN_USE;
         fullAtTick = workshop.tick();
     }
 
@@ -462,5 +464,10 @@ public final class Learner {
 
     long heapBytesWithKeys() {
         return heapBytes() + (ids.dictionary() == null ? 0 : ids.dictionary().bytes());
+    }
+
+    /** Whether it is asking for numbers, and has lately had all that it asked for. */
+    synchronized boolean isCatchingUp() {
+        return round != null && workshop.tick() >= trustedFromTick;
     }
 }

@@ -30,7 +30,7 @@ record Workshop(
         Executor helper,
         Projections.Builders builders,
         LongSupplier nanoTime) {
-    private static final long VERY_MANY_ROWS = 50_000_000;
+    private static final long VERY_MANY_FACTOR = 6;
 
     List<LiveShard> shardsOf(UUID index) {
         return shards.stream()
@@ -51,7 +51,7 @@ record Workshop(
 
     /** Whether a build takes tens of seconds, and so may a join by its keys. */
     boolean areVeryMany(long rows) {
-        return rows >= VERY_MANY_ROWS;
+        return rows >= VERY_MANY_FACTOR * manyRows;
     }
 
     long tick() {

@@ -15,6 +15,7 @@ import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.PlainOrigin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -279,6 +280,26 @@ class JoinIndexTest {
 
             node.pass(1);
             assertThat(node.store.dictionaryBytes()).isLessThan(4 << 20);
+        }
+    }
+
+    /** Small ones may take 3.5 MB together, and the keys of each take 2.8. */
+    @Test
+    void theKeysOfSmallIndicesCountInTheirShareOfTheHeap() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 10 << 20, 1 << 26, Integer.MAX_VALUE)) {
+            PlainOrigin other =
+                    new PlainOrigin(OneShard.COLUMNS.get(1), 1, new SplittableRandom(2), () -> List.of("k1"));
+            node.store.joinIndices().learnFrom(PlainOrigin.all(List.of(node.origin, other)));
+            IntStream.range(0, 6000).forEach(n -> node.origin.add(n + "y".repeat(200)));
+            node.put(0, 100, n -> "k" + n);
+            node.awaitAnswer(node.everything());
+            node.pass(1);
+            node.awaitAnswer(new JoinCheck(OneShard.spec(Expr.TRUE), other.draw(1, 1, IndexJoin.Match.PAIRS)));
+            node.pass(1);
+            assertThat(node.answers(node.everything())).isFalse();
+            assertThat(node.store.joinIndices().states())
+                    .map(state -> state.origin().orElseThrow())
+                    .containsExactly(other.origin);
         }
     }
 

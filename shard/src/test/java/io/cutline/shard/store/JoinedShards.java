@@ -36,6 +36,7 @@ final class JoinedShards implements AutoCloseable {
     LuceneShardStore store;
 
     private final Path root;
+    private final int manyRows;
 
     /** Each of the origin's three shards has a hundred of the keys. */
     JoinedShards(Path root, long projectionBytes) throws IOException {
@@ -43,6 +44,11 @@ final class JoinedShards implements AutoCloseable {
     }
 
     JoinedShards(Path root, long columnBytes, long projectionBytes) throws IOException {
+        this(root, columnBytes, projectionBytes, 1);
+    }
+
+    JoinedShards(Path root, long columnBytes, long projectionBytes, int manyRows) throws IOException {
+        this.manyRows = manyRows;
         this.root = root;
         pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, columnBytes, MemoryUse.PROJECTIONS, projectionBytes));
         int[] next = {0};
@@ -58,7 +64,7 @@ final class JoinedShards implements AutoCloseable {
 
     void start() throws IOException {
         background = new ManualBackground();
-        Limits limits = new Limits(pool, 1 << 26, Duration.ofSeconds(60), 1);
+        Limits limits = new Limits(pool, 1 << 26, Duration.ofSeconds(60), manyRows);
         store = new LuceneShardStore(limits, background::nanoTime, background, LuceneShardStore::map);
         store.saveJoinIndicesIn(root.resolve("joins"));
         store.joinIndices().learnFrom(origin);

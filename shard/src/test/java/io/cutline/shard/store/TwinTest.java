@@ -59,6 +59,23 @@ class TwinTest {
         }
     }
 
+    @Test
+    void aSavedIndexIsWorthAwaitingOnlyUntilItHasBeenRead() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 1 << 26)) {
+            node.put(0, 1000, n -> "k" + n % 400);
+            node.awaitAnswer(node.everything());
+            node.pass(1);
+            assertThat(readiness(node).isWorthAwaiting(OneShard.INDEX)).isFalse();
+            node.pass(8);
+            node.close();
+            node.start();
+            node.background.pass(1);
+            assertThat(readiness(node).isWorthAwaiting(OneShard.INDEX)).isTrue();
+            node.background.runAll();
+            assertThat(readiness(node).isWorthAwaiting(OneShard.INDEX)).isFalse();
+        }
+    }
+
     private static Readiness readiness(JoinedShards node) {
         return node.store.joinIndices().readiness();
     }
