@@ -246,8 +246,7 @@ class BackupTest {
     @Test
     void aBackupOfTheSecondFormatKeepsItsRounding() throws IOException {
         Files.createSymbolicLink(
-                dir.resolve("backup"),
-                Path.of("src/test/resources/backup-of-format-2").toAbsolutePath());
+                dir.resolve("backup"), Program.HOME.resolve("acceptance/src/test/resources/backup-of-format-2"));
 
         run(fresh, "restore").require();
 
