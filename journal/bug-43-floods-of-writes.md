@@ -86,6 +86,9 @@ The case in `WriteFloodTest` that was expected to fail now passes. This part was
 
 ## What is left
 
+**Seed 802 is still unexplained.** Its flood alone, on four cores and a much later build, was served at 68 bulks a second of a capacity of 64, so it offered under half as much as the first time.
+One guess fits the figures. `WriteWindow` keeps under way what was answered in the last 0.7 s, so it shrinks to its floor of 16 bulks whenever they take longer for a reason other than their number. Three nodes at that floor and 1.7 s a bulk serve 28 a second. That was not staged.
+
 **Seed 230 still fails on rate,** at 67% where 70% is asked for (above). `flood_stalls_on_flushes.py` shows it, by chance. The capacity is measured in the first 14 s, before the rewritten documents have made merges due.
 
 We tried putting merges off, and did not keep it. For 10 s after any writer had paused, a merge needed 12 segments in place of 4, or 55% garbage in place of 20%. One build ran the script with that off and on in turn, on three cores of a very busy machine.

@@ -35,4 +35,5 @@ They were run only together. `LeaderCacheTest` and `SecondClockTest` fail withou
 ## Where it stands
 
 On six cores the seed then failed no query to a sound node, and the cluster was well after 41 s. From 50 s into the load the median cut was about 1 s old.
+b6c57f5b, straight afterwards on the same cores, failed 520 such queries, and was not well after three minutes. Each ran once.
 **It still breaks P4, P6 and O18.** In the first half minute, while the nodes are cold, the median cut is 5 to 9 s old. The oldest was 29.4 s, just under the age at which a query fails, and writes stalled for 9.6 s.
