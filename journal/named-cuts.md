@@ -64,3 +64,4 @@ A merge passes over its segment once more for each pin that it archives for. Spl
 
 - After the scans, the benchmark's heap stayed 270 MB higher. An evicted column still referred to its field, and so to its dictionary. The second cache now leaves the parts altogether.
 - `PinPropertyTest` failed on a write, and not on a pin. Snapshots had just made flushes keep overwritten tombstones, and in a flush of several segments such a one hid the newer row.
+- The simulation lost an acknowledged cut in seeds 626 and 875. A sweep found it half made, it was completed, and the metadata was lost before the sweep looked there again. A sweep that spans a loss now does nothing.

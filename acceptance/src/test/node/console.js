@@ -92,6 +92,7 @@ async function namesACut() {
   await see('#summary', 'at cut month_end');
   await see('td', '202');
   await page.click('#pin');
+  await page.request.delete(`http://${address}/_cuts/month_end`);
   await page.request.delete(extra);
 }
 

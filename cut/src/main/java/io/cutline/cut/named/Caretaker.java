@@ -1,5 +1,6 @@
 package io.cutline.cut.named;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.CutChange;
 import io.cutline.net.state.NamedCut;
@@ -112,6 +113,10 @@ final class Caretaker {
 
     /** @param after from after the survey, so it has heard of every cut that was found, unless it has forgotten that */
     private CompletableFuture<?> reconcile(PinSurvey survey, ClusterState after) {
+        if (after.history().id() != survey.before().history().id()) {
+            // A cut that the survey found half made may since have been acknowledged, and then forgotten.
+            throw ErrorCode.UNAVAILABLE.error("the metadata was lost while the groups were asked for their named cuts");
+        }
         for (UUID held : survey.pinsThat(pin -> !pin.fixed())) {
             if (NamedCut.withPin(held, after).stream().allMatch(NamedCut::isReady)) {
                 steps.log(survey.indicesWith(held), held, Step.END_HOLD);
