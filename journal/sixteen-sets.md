@@ -55,7 +55,12 @@ use nearly half of the 1% that may be slow, whatever else is done.
 ## One shard that declines
 
 On the eighth, a `latest` now and then took 12 to 18 s, and held up all others. One shard had declined the numbers that a join index gave it. So 96 keys went as text to all 64, and each read its whole column into a dictionary.
-Such a shard now reads the keys of its own numbering once, and the others' answers stand. **Why it declined was not found.** It happened while that set was sorting a new epoch, and a replica now logs what it lacked.
+Such a shard now reads the keys of its own numbering once, and the others' answers stand. A replica also logs what it lacked.
+
+- One collapse came straight after six idle minutes. The logs suggest that a shard had been renumbered just as the joins ended, and had dropped the epoch in which every worker's slab still lay. A large shard keeps it until the new one has been in use for a minute.
+- **Three other declines were not explained.** They came while that set was sorting a new epoch.
+- A large join that is declined tries again, for 3 s at 250 million rows a node, before it takes 100 s by text.
+- Scans that waited for another's build of a column kept their cores, so sixteen of them could stop a node. They give them up.
 
 ## What was timed
 

@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -76,6 +77,22 @@ public final class CpuScheduler {
 
     public static void keepingCore(Runnable work) {
         ScopedValue.where(KEEPING_CORE, true).run(work);
+    }
+
+    /** Takes a lock that may be held for long. Unless it holds another, it waits without a core, or a few such would stop the node. */
+    @SuppressWarnings("LockNotBeforeTry")
+    public static void lock(Lock lock) {
+        if (KEEPING_CORE.isBound()) {
+            lock.lock();
+            return;
+        }
+        while (!lock.tryLock()) {
+            waiting(() -> {
+                lock.lock();
+                lock.unlock();
+                return null;
+            });
+        }
     }
 
     /** Joins the future, without a core. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -127,5 +129,28 @@ class CpuSchedulerTest {
                         .join())
                 .hasCauseInstanceOf(IllegalStateException.class);
         start(Priority.HEAVY, () -> {}).join();
+    }
+
+    @Test
+    void tasksThatWaitForALongLockLeaveTheCoresToOthers() {
+        CpuScheduler one = new CpuScheduler(1);
+        ReentrantLock held = new ReentrantLock();
+        Runnable waiter = () -> {
+            CpuScheduler.lock(held);
+            held.unlock();
+        };
+        List<CompletableFuture<Void>> waiters = new ArrayList<>();
+        held.lock();
+        try {
+            for (int i = 0; i <= RunQueue.mostRunning(1); i++) {
+                waiters.add(CompletableFuture.runAsync(waiter, one.executor(Priority.NORMAL)));
+            }
+            assertThat(CompletableFuture.runAsync(() -> {}, one.executor(Priority.NORMAL)))
+                    .succeedsWithin(Duration.ofMinutes(1));
+            assertThat(waiters).noneMatch(CompletableFuture::isDone);
+        } finally {
+            held.unlock();
+        }
+        waiters.forEach(CompletableFuture::join);
     }
 }

@@ -23,6 +23,11 @@ import java.util.function.Function;
 
 /** The scans by numbers that one pipeline tries. If a node declines one, none of them counts, and the pipeline goes by its keys. */
 final class NumberedScans {
+    private static final long FIRST_PAUSE_MILLIS = 50;
+
+    /** The pauses come to about a thirtieth of what a join by text has taken on so many documents. */
+    private static final long DOCUMENTS_PER_PAUSED_MILLI = 150_000;
+
     private final Scans scans;
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
 
@@ -39,18 +44,26 @@ final class NumberedScans {
         this.scans = scans;
     }
 
-    /** Runs some work, with an account of its own. Empty if a node declined. */
+    /**
+     * Runs some work, with an account of its own. Empty if a node declined. Many declines pass within a moment, so it tries again
+     * for a small part of the time that the keys themselves would take.
+     */
     <T> Optional<T> attempt(Context outer, Function<Context, T> work) {
-        Context context = outer.part();
-        try (Memory _ = context.memory()) {
-            T result = work.apply(context);
-            scans.coordinator().counters().byNumbers().increment();
-            return Optional.of(result);
-        } catch (Declined e) {
-            reports.forEach(ScanReport::decline);
-            scans.coordinator().counters().declined().increment();
-            scans.note("A join went by its keys and not by numbers, since " + e.getMessage());
-            return Optional.empty();
+        for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis *= 2) {
+            Context context = outer.part();
+            try (Memory _ = context.memory()) {
+                T result = work.apply(context);
+                scans.coordinator().counters().byNumbers().increment();
+                return Optional.of(result);
+            } catch (Declined e) {
+                reports.forEach(ScanReport::decline);
+                if (pauseMillis * DOCUMENTS_PER_PAUSED_MILLI > scans.mostDocumentsOfAWorker()) {
+                    scans.coordinator().counters().declined().increment();
+                    scans.note("A join went by its keys and not by numbers, since " + e.getMessage());
+                    return Optional.empty();
+                }
+            }
+            scans.pause(pauseMillis);
         }
     }
 

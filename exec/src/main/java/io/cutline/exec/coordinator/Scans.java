@@ -386,6 +386,18 @@ final class Scans implements PhysicalPlanner.Counts {
         return mayNumber() ? LocatedScan.of(pipeline, context, this, coordinator.locator(), control) : Optional.empty();
     }
 
+    /** Of any one index that the query has counted. */
+    long mostDocumentsOfAWorker() {
+        return documents.entrySet().stream()
+                .mapToLong(index -> (long) (index.getValue() / workers(index.getKey())))
+                .max()
+                .orElse(0);
+    }
+
+    void pause(long millis) {
+        control.await(new CompletableFuture<Void>().completeOnTimeout(null, millis, TimeUnit.MILLISECONDS));
+    }
+
     /** The largest index that the query has counted, if that is another than the scan's. */
     Optional<IndexInfo> largestBeside(Pipeline.Scan scan) {
         return documents.entrySet().stream()

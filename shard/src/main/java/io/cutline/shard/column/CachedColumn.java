@@ -1,5 +1,6 @@
 package io.cutline.shard.column;
 
+import io.cutline.core.cpu.CpuScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -180,7 +181,7 @@ public final class CachedColumn {
     }
 
     private <T> T build(Supplier<T> arrays) {
-        building.lock();
+        CpuScheduler.lock(building);
         try {
             return arrays.get();
         } finally {

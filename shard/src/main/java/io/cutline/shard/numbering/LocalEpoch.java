@@ -10,6 +10,7 @@ import io.cutline.shard.part.PartsReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IOConsumer;
@@ -41,6 +42,7 @@ final class LocalEpoch {
     private final EpochFiles files;
     private final Room room;
     private final AtomicReference<State> state;
+    private final AtomicInteger ticksInUse = new AtomicInteger();
     private volatile long usedAtTick;
 
     LocalEpoch(Epoch epoch, Numbering.Saved saved, boolean stored, LiveShard shard, EpochFiles files, Room room) {
@@ -78,7 +80,12 @@ final class LocalEpoch {
     void touch() {
         if (usedAtTick != room.tick()) {
             usedAtTick = room.tick();
+            ticksInUse.incrementAndGet();
         }
+    }
+
+    int ticksInUse() {
+        return ticksInUse.get();
     }
 
     long usedAtTick() {

@@ -25,6 +25,9 @@ public final class ShardNumberings implements AutoCloseable {
     /** For so long after its last use, the one before stays for scans that are under way, and for nodes that are slow to learn. */
     private static final int TICKS_OF_OVERLAP = 60;
 
+    /** Workers hear of an epoch only with joins. So where keys take long to find without the old one, a lull does not end it. */
+    private static final int MANY_ROWS = 50_000;
+
     /** Small tails are kept even where the heap is short. */
     private static final long SMALL_BYTES = 256 << 10;
 
@@ -235,6 +238,7 @@ public final class ShardNumberings implements AutoCloseable {
                 && of(copy.epoch().key()).stream()
                         .anyMatch(other -> other.epoch().number() > copy.epoch().number()
                                 && shard.floorSeqNo() >= other.epoch().seqNo()
+                                && (shard.count() < MANY_ROWS || other.ticksInUse() > TICKS_OF_OVERLAP)
                                 && other.ready()
                                         .filter(ready -> room.tick() - ready.sinceTick() > TICKS_OF_OVERLAP)
                                         .isPresent());

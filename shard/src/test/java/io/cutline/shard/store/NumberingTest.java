@@ -462,6 +462,19 @@ class NumberingTest {
         assertThat(scanFor(20, Column.ID, n(Op.EQ, 1))).hasSize(1);
     }
 
+    @Test
+    void aLargeShardKeepsItsOldEpochThroughALull() throws IOException {
+        apply(50_000, i -> document("d" + i, "k", 0));
+        renumber(0);
+        NumberingName first = extent().name();
+        renumber(1);
+        copy.pass(200);
+        assertThat(copy.numberings().spell(copy.shard, first, 0, 1)).isPresent();
+
+        scanFor(70, KEY, n(Op.EQ, 0));
+        assertThat(copy.numberings().spell(copy.shard, first, 0, 1)).isEmpty();
+    }
+
     private int bytesOf(Expr filter) {
         return select(Column.ID, copy.shard.maxSeqNo(), filter)
                 .sets()
