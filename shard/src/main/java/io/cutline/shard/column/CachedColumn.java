@@ -20,6 +20,8 @@ public final class CachedColumn {
     /** Keywords that are read one by one get their codes once that would have paid within so many ticks. */
     private static final int TICKS_TO_REPAY = 120;
 
+    private static final int WORKING_BYTES_PER_ROW = 32;
+
     private final ColumnCache cache;
     private final SharedField field;
     private final ColumnSource source;
@@ -28,8 +30,8 @@ public final class CachedColumn {
 
     private volatile Codes codes;
     private volatile Postings postings;
-    /** The dictionary with which the source last declined to give codes. */
-    private volatile Dictionary declined;
+    /** The identity of the dictionary with which the source last declined to give codes. */
+    private volatile Object declined;
 
     private volatile long usedAtTick;
     private volatile long postingsUsedAtTick;
@@ -115,7 +117,7 @@ public final class CachedColumn {
         if (known != null) {
             return known;
         }
-        if (dictionary != null && dictionary.equals(declined)) {
+        if (dictionary != null && dictionary.identity.equals(declined)) {
             return null;
         }
         Codes.Builder builder = new Codes.Builder(source.rows(), dictionary);
@@ -164,9 +166,8 @@ public final class CachedColumn {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality")
     private boolean isDeclined() {
-        return declined != null && declined == field.dictionary();
+        return declined != null && field.dictionary().identity.equals(declined);
     }
 
     /** For a thread that takes memory back. A build may be waiting for that thread's {@linkplain ColumnCache#parsing turn}. */
@@ -182,9 +183,16 @@ public final class CachedColumn {
 
     private <T> T build(Supplier<T> arrays) {
         CpuScheduler.lock(building);
+        long workingBytes = PartColumns.isLarge(source) ? (long) WORKING_BYTES_PER_ROW * source.rows() : 0;
+        cache.recordWork(workingBytes);
         try {
             return arrays.get();
         } finally {
+            cache.recordWork(-workingBytes);
+            Codes built = codes;
+            if (built != null && !Objects.equals(built.dictionary(), field.dictionary())) {
+                evict();
+            }
             building.unlock();
         }
     }
@@ -198,7 +206,7 @@ public final class CachedColumn {
         Codes.Builder builder = codesBuilder != null ? codesBuilder : new Codes.Builder(rows, field.dictionary());
         try {
             if (!source.load(field.column(), rows, builder)) {
-                declined = builder.dictionary();
+                declined = builder.dictionary() == null ? null : builder.dictionary().identity;
                 evict();
                 return null;
             }

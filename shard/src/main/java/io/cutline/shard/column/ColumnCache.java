@@ -399,6 +399,11 @@ public final class ColumnCache {
         offHeapCache.leave(bytes);
     }
 
+    /** For what a build holds while it runs. */
+    void recordWork(long moreBytes) {
+        heap.record(moreBytes);
+    }
+
     /** Makes room ahead of need, so that no scan has to. For the background. */
     public void tidy() {
         long allowance = heap.allowanceBytes();

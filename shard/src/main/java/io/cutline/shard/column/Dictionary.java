@@ -4,6 +4,8 @@ import io.cutline.core.data.TextDictionary;
 import io.cutline.core.expr.value.SeededHash;
 import io.cutline.core.expr.value.Values;
 import java.io.IOException;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,6 +31,7 @@ public final class Dictionary implements TextDictionary {
     private static final int MOST_STRINGS = 1 << 17;
 
     private static final int MOST_VALUES = 1 << 29;
+    private static final int MOST_VALUES_BESIDE_PREDECESSOR = 1 << 20;
     /** Its end, its hash and up to three slots, in arrays that have some room to spare. */
     private static final int BYTES_PER_ENTRY = 20;
 
@@ -57,6 +60,7 @@ public final class Dictionary implements TextDictionary {
 
     private volatile long bytes;
     private boolean retired;
+    private volatile Reference<Dictionary> predecessor = new WeakReference<>(null);
     private volatile long entitledBytes;
 
     /** @param roomBytes what all the node's dictionaries may still take */
@@ -270,10 +274,7 @@ public final class Dictionary implements TextDictionary {
     private int add(BytesRef value, int hash, int hashCode) {
         int code = added;
         int present = probe(table, code, hash, other -> values.equals(other, value));
-        if (present != NONE
-                || retired
-                || code == MOST_VALUES
-                || bytes + unchargedBytes >= Math.max(entitledBytes, MAX_SHARE * (roomBytes.get() - unchargedBytes))) {
+        if (present != NONE || !mayGrow()) {
             return present;
         }
         if (code == hashes.length || slotsFor(code + 1) > table.length) {
@@ -393,6 +394,20 @@ public final class Dictionary implements TextDictionary {
         if (roomBytes.get() < 0) {
             throw new IllegalStateException("there is no room for the dictionary");
         }
+    }
+
+    /** Scans may hold the one that it replaces for minutes, outside any budget. Until they have let go, it stays small unless it is entitled. */
+    synchronized void succeed(Dictionary old) {
+        predecessor = old.size > MOST_VALUES_BESIDE_PREDECESSOR ? new WeakReference<>(old) : old.predecessor;
+    }
+
+    private boolean mayGrow() {
+        long held = bytes + unchargedBytes;
+        return !retired
+                && added < MOST_VALUES
+                && (held < entitledBytes
+                        || (held < MAX_SHARE * (roomBytes.get() - unchargedBytes)
+                                && (added < MOST_VALUES_BESIDE_PREDECESSOR || predecessor.refersTo(null))));
     }
 
     /** Stops growing, and gives its room back. Scans that hold it can still read it. */

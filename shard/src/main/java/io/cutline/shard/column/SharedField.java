@@ -71,6 +71,7 @@ public final class SharedField {
         Dictionary old = dictionary;
         dictionary = fresh;
         old.retire();
+        fresh.succeed(old);
     }
 
     /** Says that a projection holds, or is being given, the codes of this many rows. */

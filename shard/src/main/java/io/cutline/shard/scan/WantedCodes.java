@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -63,6 +64,9 @@ final class WantedCodes {
     private final CodeSet numbers;
     private final Map<Dictionary, Resolved> keywords = new ConcurrentHashMap<>(2);
     private volatile Map<String, Integer> placesOfStrings;
+
+    /** Of the values that a dictionary lacked when it first grew. They are mostly few. */
+    private final Map<Dictionary, Map<String, Integer>> placesOfAbsent = new ConcurrentHashMap<>(2);
 
     /** None of the values is NULL. */
     WantedCodes(Vector values) {
@@ -142,13 +146,16 @@ final class WantedCodes {
     Map<String, Integer> placesOfStrings() {
         Map<String, Integer> known = placesOfStrings;
         if (known == null) {
-            known = HashMap.newHashMap(size());
-            for (int place = 0; place < size(); place++) {
-                known.put((String) values.get(place), place);
-            }
+            known = placesOf(_ -> true);
             placesOfStrings = known;
         }
         return known;
+    }
+
+    private Map<String, Integer> placesOf(IntPredicate wanted) {
+        Map<String, Integer> places = new HashMap<>();
+        IntStream.range(0, size()).filter(wanted).forEach(place -> places.put((String) values.get(place), place));
+        return places;
     }
 
     private Resolved lookUp(Dictionary dictionary) {
@@ -163,9 +170,11 @@ final class WantedCodes {
         if (seen - old.seen > size()) {
             return lookUp(dictionary);
         }
+        Map<String, Integer> absent = placesOfAbsent.computeIfAbsent(
+                dictionary, _ -> placesOf(place -> old.byPlace[place] == Dictionary.NONE));
         int[] byPlace = null;
         for (int code = old.seen; code < seen; code++) {
-            Integer place = placesOfStrings().get(dictionary.value(code));
+            Integer place = absent.get(dictionary.value(code));
             if (place != null) {
                 byPlace = byPlace == null ? old.byPlace.clone() : byPlace;
                 byPlace[place] = code;

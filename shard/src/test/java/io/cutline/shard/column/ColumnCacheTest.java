@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.settings.NodeSettings;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
@@ -75,5 +79,37 @@ class ColumnCacheTest {
             mayGoOn.complete(null);
         }
         assertThat(built.join().size()).isEqualTo(ROWS + 1);
+    }
+
+    /** Nothing accounts for a dictionary once it has been replaced, and it may have gigabytes. */
+    @Test
+    void noColumnKeepsADictionaryThatWasReplacedDuringItsBuild() {
+        ColumnCache own = new ColumnCache(MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 20)));
+        SharedField field = own.field(new UUID(3, 3), new Column("key", Type.TEXT));
+        for (boolean loads : List.of(false, true)) {
+            var replaced = new WeakReference<>(field.dictionary());
+            CachedColumn column = new CachedColumn(own, field, new ColumnSource() {
+                @Override
+                public int rows() {
+                    return 1;
+                }
+
+                @Override
+                public boolean isSealed() {
+                    return true;
+                }
+
+                @Override
+                public boolean load(Column wanted, int rows, Codes.Builder into) {
+                    into.addValue("k");
+                    own.replaceDictionary(field);
+                    return loads;
+                }
+            });
+            assertThat(column.codes(1) != null).isEqualTo(loads);
+            System.gc();
+            assertThat(replaced.refersTo(null)).isTrue();
+            Reference.reachabilityFence(column);
+        }
     }
 }
