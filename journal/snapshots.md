@@ -38,4 +38,15 @@ Amazon's SDK without its Netty client is 11 MB, and brings only Apache's HTTP cl
 
 ## Timings
 
-[The manual](../docs/snapshots.md#speed) has the figures.
+[The manual](../docs/snapshots.md#speed) has the figures, which are of cdba7ad3. One of its three runs had a p99 of 1.5 s during a snapshot. We guessed at the shared disk, since that run's idle restore was also the slowest.
+
+Three more runs, of fd5eced9 and with other seeds, made three snapshots in a row, and timed syncs and pauses. They did not find the cause, because joins were already slow before the first snapshot began:
+
+| | MB/s for each node | joins' p99, ms | joins that failed |
+| --- | --- | --- | --- |
+| in between | | 408, 6,060, 5,427 | 0.7%, 32%, 0 |
+| snapshot | 156, 36, 154 | 131, 5,261, 1,454 | 0, 31%, 0 |
+| restore | 144, 74, 138 | 78, 6,832, 2,308 | 0, 37%, 0.7% |
+
+No sync took 60 ms, which speaks against the disk. Nodes were still building projections after the warm-up of 45 s, and the first run's host was busy. The second run shows copies giving way to an overload.
+The script counted each restore three times in these runs, so its rates are divided by three here. The next attempt needs a longer warm-up and one seed.

@@ -58,8 +58,8 @@ class Cluster:
             self.send("DELETE", f"/{index}")
         self.send("DELETE", f"{SNAPSHOT}*")
         times.append(time.time())
-        sent = snapshots * stats["total"]["size_in_bytes"] / 1e6 / len(self.nodes)
-        sizes = {"quiet": 0, "snapshot": sent, "restore": sent * min(3, len(self.nodes)), "delete": 0}
+        sent = stats["total"]["size_in_bytes"] / 1e6 / len(self.nodes)
+        sizes = {"quiet": 0, "snapshot": snapshots * sent, "restore": sent * min(3, len(self.nodes)), "delete": 0}
         return [Phase(kind, times[i], times[i + 1], size) for i, (kind, size) in enumerate(sizes.items())]
 
 
