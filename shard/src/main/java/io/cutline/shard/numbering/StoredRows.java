@@ -90,7 +90,7 @@ final class StoredRows {
         return seqNos;
     }
 
-    /** Gives each row's key, as a {@link KeyList} has it. Text enters no dictionary, which would have to hold every key. */
+    /** Gives each row's key, as a {@link KeyList} has it, in a buffer that the next may overwrite. Text enters no dictionary, which would have to hold every key. */
     void forEachKey(Column key, IOConsumer<BytesRef> out) throws IOException {
         for (OfPart some : parts) {
             if (key.type() == Type.TEXT) {

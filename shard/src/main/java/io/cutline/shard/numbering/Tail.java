@@ -104,13 +104,13 @@ final class Tail {
         add(endedSlot, numberOf(endedSlot));
     }
 
-    /** It keeps the key. */
+    /** It copies the key, whose buffer the caller may use again. */
     void addWithKey(int endedSlot, BytesRef key) {
         takenByWrite = ArrayUtil.grow(takenByWrite, later + 1);
         keys = ArrayUtil.grow(keys, later + 1);
         digests = ArrayUtil.grow(digests, later + 2);
         takenByWrite[later] = writes;
-        keys[later] = key;
+        keys[later] = key == null ? null : BytesRef.deepCopyOf(key);
         digests[later + 1] = KeyList.digestAfter(digests[later], key);
         keyBytes += key == null ? 0 : key.length;
         add(endedSlot, sorted + later++);

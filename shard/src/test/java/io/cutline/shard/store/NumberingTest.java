@@ -10,6 +10,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
@@ -473,6 +474,21 @@ class NumberingTest {
 
         scanFor(70, KEY, n(Op.EQ, 0));
         assertThat(copy.numberings().spell(copy.shard, first, 0, 1)).isEmpty();
+    }
+
+    @Test
+    void keysThatAreFlushedBeforeTheyAreFollowedKeepTheirOwnSpellings() throws IOException {
+        apply(1, _ -> document("first", "first", 0));
+        renumber(0);
+        apply(20, i -> document("d" + i, "k" + i, 1));
+        copy.shard.commit();
+        apply(20, i -> document("e" + i, "k" + (20 + i), 1));
+        copy.shard.commit();
+
+        Vector keys = select(n(Op.EQ, 1), 1).values().column(0);
+        assertThat(IntStream.range(0, keys.size()).mapToObj(keys::get))
+                .containsExactlyElementsOf(
+                        IntStream.range(0, 40).mapToObj(i -> "k" + i).toList());
     }
 
     private int bytesOf(Expr filter) {
