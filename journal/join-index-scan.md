@@ -50,7 +50,14 @@ A scan that another coordinator may resume is not divided, since that one might 
 
 A million keys against 8 shards took the worker 2.6 CPU-s, of which 58% was five passes over 60 million hashes. **That is still over a hundred times a join by numbers,** and no quicker than parts whose columns are cached. It only spares building those.
 
+The first version kept a bit for every known key for each batch, and did not charge for the keys that it sought: by estimate 100 to 350 MB a join, outside the pool. It keeps only the ids that pass, and charges for the rest.
+
 A key with more rows than a page was also read from the parts. A run has one key's rows in the order of their sequence numbers, so [`KeyInOrder`](../shard/src/main/java/io/cutline/shard/scan/KeyInOrder.java) pages through it.
+
+## Other schemas
+
+`rides`, `helpdesk` and `bank` each ran once on a shard of the real size, at 40 joins and 2,000 writes a second on five cores that the generator shared. Their p99 was 33, 34 and 82 ms, the last beside a compiler, and all 300 checked answers were right.
+Untrained, `bank` refused 231 joins while it warmed up. **They were not compared with b6c57f5b.** We expect little gain, since their joins mostly have few keys, sum doubles or group by stored columns.
 
 ## What failed
 

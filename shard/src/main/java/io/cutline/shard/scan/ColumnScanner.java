@@ -4,6 +4,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.core.memory.Reservation;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
@@ -50,7 +51,10 @@ public final class ColumnScanner implements Scanner {
     private Optional<Long> scanKey(InList key, List<ShardReader> reader, long afterSeqNo, Pages sink) {
         KeyedScan keyed = new KeyedScan(filter, key, fields, output);
         return projections
-                .read(reader, keyed.need(Optional.empty(), reader, projections), keyed::seek)
+                .read(
+                        reader,
+                        keyed.need(Optional.empty(), reader, projections),
+                        keyed.search(new Reservation(sink.memory())))
                 .flatMap(projected -> {
                     try (projected) {
                         return keyed.open(projected, sink).map(scan -> {
@@ -77,9 +81,10 @@ public final class ColumnScanner implements Scanner {
         KeyedScan keyed = new KeyedScan(filter, keys.get(), fields, output);
         List<ShardReader> rest = readers;
         long visited = 0;
-        try (ProjectedRows projected = projections
-                .read(readers, keyed.need(sort, readers, projections), keyed::seek)
-                .orElse(null)) {
+        try (Reservation sought = new Reservation(sink.memory());
+                ProjectedRows projected = projections
+                        .read(readers, keyed.need(sort, readers, projections), keyed.search(sought))
+                        .orElse(null)) {
             SlabScan scan =
                     projected == null ? null : keyed.open(projected, sink).orElse(null);
             if (scan != null) {

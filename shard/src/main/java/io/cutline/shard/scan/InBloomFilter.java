@@ -1,5 +1,8 @@
 package io.cutline.shard.scan;
 
+import com.google.common.primitives.Ints;
+import io.cutline.core.cpu.Effort;
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Values;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.BloomFilter;
@@ -11,7 +14,6 @@ import io.cutline.shard.column.Postings;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.slab.KeyIds;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
@@ -28,6 +30,10 @@ final class InBloomFilter implements CodeCondition {
     private final SharedField field;
     private final BloomFilter filter;
     private final Map<Dictionary, Keywords> keywords = new ConcurrentHashMap<>(2);
+
+    private record PassingIds(KeyIds of, int below, int[] ids) {}
+
+    private volatile PassingIds passingIds;
 
     InBloomFilter(SharedField field, BloomFilter filter) {
         this.field = field;
@@ -73,23 +79,44 @@ final class InBloomFilter implements CodeCondition {
         return filter.capacity();
     }
 
-    /** The ids of all the keys that pass. */
+    /** The ids of all the keys that pass, in an array that must not be changed. It keeps only those, which take about what the filter does. */
     int[] idsIn(KeyIds ids) {
+        PassingIds known = passingIds;
+        boolean continues = known != null && known.of.equals(ids);
+        int from = continues ? known.below : 0;
         int size = ids.size();
-        long[] known = ids.dictionary() == null
-                ? new long[0]
-                : keywordsOf(ids.dictionary()).verdicts(size);
-        LongPredicate passes = passing(ids.dictionary(), 0);
-        return IntStream.concat(
-                        BitSet.valueOf(known).stream(),
-                        IntStream.range(Long.SIZE * known.length, size).filter(id -> passes.test(ids.code(id))))
-                .toArray();
+        IntStream.Builder found = IntStream.builder();
+        long[] hashes = new long[Long.SIZE];
+        for (; ids.dictionary() != null && from + Long.SIZE <= size; from += Long.SIZE) {
+            Effort.spend(Long.SIZE);
+            for (long left = testEach(ids.dictionary(), from, hashes); left != 0; left &= left - 1) {
+                found.add(from + Long.numberOfTrailingZeros(left));
+            }
+        }
+        LongPredicate passes = passing(ids.dictionary());
+        IntStream.range(from, size).filter(id -> passes.test(ids.code(id))).forEach(found);
+        int[] all =
+                Ints.concat(continues ? known.ids : new int[0], found.build().toArray());
+        passingIds = new PassingIds(ids, size, all);
+        return all;
+    }
+
+    /** A bit for each of the 64 keywords from this code on. */
+    private long testEach(Dictionary dictionary, int first, long[] hashes) {
+        for (int i = 0; i < Long.SIZE; i++) {
+            hashes[i] = Values.mix(dictionary.hash(first + i));
+        }
+        return filter.mayContainEach(hashes);
     }
 
     /** @param tests how many codes are about to be tested */
     private LongPredicate passing(Dictionary dictionary, int tests) {
+        return field.column().type() == Type.TEXT ? keywordsOf(dictionary).passing(tests) : passing(dictionary);
+    }
+
+    private LongPredicate passing(Dictionary dictionary) {
         return switch (field.column().type()) {
-            case TEXT -> keywordsOf(dictionary).passing(tests);
+            case TEXT -> code -> filter.mayContain(Values.mix(dictionary.hash((int) code)));
             case DOUBLE -> code -> filter.mayContain(Values.mix(Values.orderedBits(Coding.toDouble(code))));
             default -> code -> filter.mayContain(Values.mix(code));
         };
@@ -179,10 +206,7 @@ final class InBloomFilter implements CodeCondition {
             long[] bits = Arrays.copyOf(verdicts, dictionary.size() / Long.SIZE);
             long[] hashes = new long[Long.SIZE];
             for (int word = verdicts.length; word < bits.length; word++) {
-                for (int i = 0; i < Long.SIZE; i++) {
-                    hashes[i] = Values.mix(dictionary.hash(Long.SIZE * word + i));
-                }
-                bits[word] = filter.mayContainEach(hashes);
+                bits[word] = testEach(dictionary, Long.SIZE * word, hashes);
             }
             return bits;
         }

@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.Reservation;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.Codes;
@@ -9,8 +10,6 @@ import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.projection.Need;
 import io.cutline.shard.projection.ProjectedRows;
 import io.cutline.shard.projection.Projections;
-import io.cutline.shard.slab.Homes;
-import io.cutline.shard.slab.KeyIds;
 import io.cutline.shard.slab.Sought;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,10 @@ final class KeyedScan {
     /** A list is worth a projection if it names at most one in this many of its column's values. */
     private static final int VALUES_PER_KEY = 4;
 
-    /** Each key takes some 40 bytes while it is sought. A list has no more than the cap on terms. */
+    /** Its id, its place, its home and its entry, in arrays that have room to spare. */
+    private static final int BYTES_PER_SOUGHT_KEY = 48;
+
+    /** A list has no more than the cap on terms. */
     private static final int MOST_FILTERED_KEYS = 1 << 20;
 
     private final CodeCondition keys;
@@ -142,10 +144,13 @@ final class KeyedScan {
         return codes == null ? 0 : codes.possibleValues();
     }
 
-    /** Finds the keys in a projection. */
-    Sought seek(Homes homes, KeyIds ids) {
-        return Sought.ofIds(
-                homes, keys instanceof InList list ? list.values().idsIn(ids) : ((InBloomFilter) keys).idsIn(ids));
+    /** Finds the keys in a projection, and has the reservation cover a filter's. A list's are no more than the cap. */
+    ProjectedRows.Search search(Reservation reservation) {
+        return (homes, ids) -> {
+            int[] sought = keys instanceof InList list ? list.values().idsIn(ids) : ((InBloomFilter) keys).idsIn(ids);
+            reservation.cover(keys instanceof InList ? 0 : (long) BYTES_PER_SOUGHT_KEY * sought.length);
+            return Sought.ofIds(homes, sought);
+        };
     }
 
     /** Empty if the projection cannot test some condition. */

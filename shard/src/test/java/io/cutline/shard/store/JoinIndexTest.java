@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -9,7 +10,10 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Values;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
@@ -232,6 +236,46 @@ class JoinIndexTest {
                             .as("pages from the slab")
                             .isGreaterThan(2);
                 }
+            }
+        }
+    }
+
+    @Test
+    void aBloomFiltersKeysAreChargedAndIncludeThoseThatCameAfterItsFirstScan() throws IOException {
+        try (JoinedShards node = built()) {
+            node.put(ROWS, 28_000, n -> "k" + n);
+            node.awaitAnswer(node.everything());
+            BloomFilter filter = new BloomFilter(6000);
+            filter.addAll(Vector.of(
+                    Type.TEXT,
+                    IntStream.rangeClosed(22_000, 28_000).mapToObj(n -> "k" + n).toList()));
+            Scanner scanner = node.store.scanner(
+                    OneShard.INDEX,
+                    new ScanSpec(OneShard.COLUMNS, Expr.TRUE, List.of(), List.of(2))
+                            .withBloomPredicates(List.of(new ScanSpec.BloomPredicate(1, filter))));
+            for (int expected : new int[] {6000, 6001}) {
+                List<List<Object>> rows = new ArrayList<>();
+                List<Long> charges = new ArrayList<>();
+                try (ShardReader reader = Scans.open(
+                        node.shards.getFirst(), node.shards.getFirst().maxSeqNo())) {
+                    scanner.scanAll(List.of(reader), Optional.empty(), new Scanner.Rows() {
+                        @Override
+                        public boolean accept(Batch batch) {
+                            return rows.addAll(Scans.boxed(batch));
+                        }
+
+                        @Override
+                        public MemoryAccount memory() {
+                            return charges::add;
+                        }
+                    });
+                }
+                assertThat(rows)
+                        .filteredOn(row -> (Long) row.getFirst() >= 22_000)
+                        .hasSize(expected);
+                assertThat(charges).anyMatch(bytes -> bytes > 0);
+                assertThat(charges.stream().mapToLong(Long::longValue).sum()).isZero();
+                node.put(28_000, 28_001, n -> "k" + n);
             }
         }
     }
