@@ -54,7 +54,7 @@ With more room its seed, 253988466, took about 205 s with no violation, and that
 
 ## Left open
 
-- `bin/fuzz sql` stopped on one of its seeds, where four calls of `to_regtype` allocated 105 MB. Each use of the value planned its subqueries again, and an `IN` was three of those. With fewer it takes 44 MB.
+- `bin/fuzz sql` stopped on one of its seeds, where four calls of `to_regtype` allocated 105 MB. Each use of the value planned its subqueries again, and an `IN` was three of those. With fewer it took 44 MB, which the fuzzer's hooks still raised past its bound. As one subquery it takes 11. The fuzzer then found that a statement with an unknown name was bound again although the metadata had not changed.
 - `GROUP BY date_trunc('hour', at)` outside UTC took 228 ms against 101, in one run before a look-up was taken out.
 
 [What the merged code costs](what-the-fixes-cost.md) has the timings.

@@ -109,6 +109,8 @@ unsupported SELECT to_regtype('varchar(3)')
 unsupported SELECT to_regtype('int ARRAY')
 unsupported SELECT to_regtype('"char"')
 SELECT to_regtype('json')::text
+SELECT s, to_regtype(s)::text FROM (VALUES ('int8'), ('text[]'), ('absent'), (NULL), ('int8')) AS v (s)
+SELECT s, CASE WHEN s <> 'jsonb' THEN to_regtype(s)::int END FROM (VALUES ('int8'), ('jsonb')) AS v (s)
 unsupported SELECT to_regtype('jsonb')
 unsupported SELECT to_regtype('sales')
 unsupported SELECT to_regclass('public . sales')

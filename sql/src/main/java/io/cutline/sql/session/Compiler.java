@@ -137,7 +137,11 @@ final class Compiler {
             if (!MAY_BE_OUT_OF_DATE.contains(e.code())) {
                 throw e;
             }
-            return compile(tokens, declared, zone, watch.await(catalog.sync().copy()), watch);
+            ClusterState synced = watch.await(catalog.sync().copy());
+            if (synced.version() == known.version()) {
+                throw e;
+            }
+            return compile(tokens, declared, zone, synced, watch);
         }
         ClusterState leased = planned.compiled().listsIndices() ? watch.await(catalog.surelyLeased()) : known;
         return leased.version() == known.version() ? planned : compile(tokens, declared, zone, leased, watch);

@@ -82,13 +82,15 @@ SELECT name1 ~ ('^_?(aclitem|any.*|bit|box|bytea|char|cidr?|circle|cstring|.*_ha
     || '(event_)?trigger|tsquery|txid_snapshot|unknown|uuid|varbit|void|xid8?|xml)$');
 -- IN over a subquery would be planned three times, to tell false from NULL.
 FUNCTION table_names() AS SELECT (SELECT array_agg(table_name) FROM cutline.tables);
+-- It is one subquery, since casts repeat their operand and all repeats can then share it.
 FUNCTION to_regtype(name1) AS
-SELECT CASE WHEN name1 !~* '^ *((pg_catalog|"pg_catalog"|public)\.)?("\w+"|[a-z_][a-z0-9_ ]*)(\[\])* *$'
-            THEN cutline_private.unsupported('this spelling of a regtype')
-            ELSE coalesce(known_type(name1),
-                          CASE WHEN bare_type(name1) LIKE '% %' OR is_keyword(bare_type(name1)) OR is_other_type(bare_type(name1))
-                                    OR replace(ltrim(bare_type(name1), '_'), 'public.', '') = ANY (table_names())
-                               THEN cutline_private.unsupported('this type as a regtype')::int END) END::oid;
+SELECT (SELECT CASE WHEN name1 !~* '^ *((pg_catalog|"pg_catalog"|public)\.)?("\w+"|[a-z_][a-z0-9_ ]*)(\[\])* *$'
+                    THEN cutline_private.unsupported('this spelling of a regtype')
+                    WHEN found IS NOT NULL THEN found
+                    WHEN bare_type(name1) LIKE '% %' OR is_keyword(bare_type(name1)) OR is_other_type(bare_type(name1))
+                         OR replace(ltrim(bare_type(name1), '_'), 'public.', '') = ANY (table_names())
+                    THEN cutline_private.unsupported('this type as a regtype')::int END
+        FROM (SELECT known_type(name1) AS found) AS known)::oid;
 FUNCTION regtypeout(oid1) AS
 SELECT coalesce((SELECT min(data_type)
                  FROM (SELECT oid, data_type FROM cutline_private.types_and_arrays UNION ALL TABLE cutline_private.unlisted_types) AS t
