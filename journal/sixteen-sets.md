@@ -55,11 +55,11 @@ use nearly half of the 1% that may be slow, whatever else is done.
 ## One shard that declines
 
 On the eighth, a `latest` now and then took 12 to 18 s, and held up all others. One shard had declined the numbers that a join index gave it. So 96 keys went as text to all 64, and each read its whole column into a dictionary.
-Such a shard now reads the keys of its own numbering once, and the others' answers stand. A replica also logs what it lacked.
+Such a shard now finds the keys in its own numbering, and the others' answers stand. Reading all its keys for each query overloaded the eighth again, so it keeps their hashes for a while. A replica also logs what it lacked.
 
 - One collapse came straight after six idle minutes. The logs suggest that a shard had been renumbered just as the joins ended, and had dropped the epoch in which every worker's slab still lay. A large shard keeps it until the new one has been in use for a minute.
-- That log line then showed **a replica whose numbers spelled other keys than its twins'.** Since 6ff1fdb1, a segment gave many keywords through one buffer, and a tail kept that buffer. So new keys that were flushed before
-  they were followed all became the last of them, and the next epoch copied them. That can give wrong answers. The tail copies its keys. No test had flushed between a write and the next scan of its key.
+- That log line then showed **a replica whose numbers spelled other keys than its twins'.** Since 6ff1fdb1, a segment gave many keywords through one buffer, and a tail kept that buffer. It served only the keys that straddle a block of 32 kB, so a first test of 20 keys passed.
+  Such a key that was flushed before it was followed became another, and the next epoch copied that: in one replica of 192. That can give wrong answers. The tail copies its keys. No test had flushed between a write and the next scan of its key.
 - Three declines that came while that set was sorting a new epoch may have had the same cause. That was not shown.
 - A large join that is declined tries again, for 3 s at 250 million rows a node, before it takes 100 s by text.
 - Scans that waited for another's build of a column kept their cores, so sixteen of them could stop a node. They give them up.

@@ -21,8 +21,8 @@ public interface NumberScanner {
     Optional<Found> fetch(ShardReader reader, NumberingName name, int[] numbers, MemoryAccount memory);
 
     /**
-     * The numbers that spell any of these keys, in the epoch that a scan would answer in. Empty if there is none. It reads every
-     * key of the numbering, which takes a twentieth of what reading the column into a dictionary does, and keeps nothing.
+     * The numbers that spell any of these keys, in the epoch that a scan would answer in. Empty if there is none. It needs no
+     * dictionary of the column.
      */
     Optional<NumberSet> find(ShardReader reader, Vector keys);
 

@@ -2,13 +2,13 @@ package io.cutline.shard.numbering;
 
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
-import io.cutline.core.data.Batch;
 import io.cutline.shard.part.PartsReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.lucene.internal.hppc.IntHashSet;
 import org.apache.lucene.util.BytesRef;
 
 /** A reader's rows in the slots of one epoch, whose file it keeps open. Closing it leaves the reader open. */
@@ -39,15 +39,17 @@ record NumberedReader(PartsReader reader, Numbering numbering, Tail.Seen seen, O
     /** Those that it sees and that spell one of these keys, rising. */
     int[] numbersOf(Set<BytesRef> wanted) throws IOException {
         KeyList.Keys keys = numbering.keys(seen);
+        int[] hashes = CpuScheduler.keepingCore(numbering::hashesOfSorted);
+        IntHashSet wantedHashes = new IntHashSet(wanted.size());
+        wanted.forEach(key -> wantedHashes.add(key.hashCode()));
         IntStream.Builder found = IntStream.builder();
         for (int number = 0; number < seen.count(); number++) {
-            if (number % Batch.TARGET_ROWS == 0) {
-                Effort.check();
-            }
-            if (wanted.contains(keys.at(number))) {
+            if ((number >= hashes.length || wantedHashes.contains(hashes[number]))
+                    && wanted.contains(keys.at(number))) {
                 found.add(number);
             }
         }
+        Effort.spend(seen.count());
         return found.build().toArray();
     }
 

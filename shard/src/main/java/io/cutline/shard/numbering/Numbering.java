@@ -6,6 +6,7 @@ import io.cutline.shard.numbering.Epochs.Epoch;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.PartsReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,7 @@ final class Numbering {
 
     private static final int ROWS_PER_WRITE = 3;
     private static final int KEY_BYTES_PER_WRITE = 64;
+    private static final int TICKS_OF_HASHES = 60;
 
     private final Epoch epoch;
     private final NumberingName name;
@@ -44,6 +46,13 @@ final class Numbering {
     /** Its keeper, until it is dropped, and each reader. The last of them closes the file. */
     private final AtomicInteger users = new AtomicInteger(1);
 
+    /** Of the sorted numbers' keys. They are made for a search by key, and kept only until such searches cease. */
+    private volatile int[] hashes = {};
+
+    /** Not its own lock, which every scan takes. */
+    private final Object hashing = new Object();
+
+    private volatile long searchedAtTick;
     private volatile long followedSeqNo;
 
     /** The start of a tail, as a commit has it. */
@@ -262,6 +271,26 @@ final class Numbering {
         return number -> number < name.sorted() ? sorted.at(number) : seen.keys()[number - name.sorted()];
     }
 
+    int[] hashesOfSorted() {
+        synchronized (hashing) {
+            searchedAtTick = room.tick();
+            int[] all = hashes;
+            if (all.length < name.sorted()) {
+                all = new int[name.sorted()];
+                try {
+                    KeyList.Keys keys = file.keyOfNumber();
+                    for (int number = 0; number < all.length; number++) {
+                        all[number] = Objects.hashCode(keys.at(number));
+                    }
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                hashes = room.isCrowded() ? hashes : all;
+            }
+            return all;
+        }
+    }
+
     private synchronized Tail.Seen newest() {
         return tail.after(tail.writes());
     }
@@ -304,6 +333,9 @@ final class Numbering {
     /** Drops what is kept only for speed, if it is not in use or there is no room. */
     void dropUnused() {
         columns.dropUnused();
+        if (room.tick() - searchedAtTick > TICKS_OF_HASHES || room.isCrowded()) {
+            hashes = new int[0];
+        }
         if (room.isOverdrawn()) {
             slotsByPart.clear();
         }
@@ -312,6 +344,7 @@ final class Numbering {
     /** What it takes of the heap, without its columns. */
     synchronized long bytes() {
         return tail.bytes()
+                + (long) Integer.BYTES * hashes.length
                 + slotsByPart.values().stream()
                         .mapToLong(slots -> (long) Integer.BYTES * slots.length)
                         .sum();

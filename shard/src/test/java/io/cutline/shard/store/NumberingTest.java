@@ -480,15 +480,15 @@ class NumberingTest {
     void keysThatAreFlushedBeforeTheyAreFollowedKeepTheirOwnSpellings() throws IOException {
         apply(1, _ -> document("first", "first", 0));
         renumber(0);
-        apply(20, i -> document("d" + i, "k" + i, 1));
-        copy.shard.commit();
-        apply(20, i -> document("e" + i, "k" + (20 + i), 1));
+        // A segment shares a buffer only among the keys that straddle its blocks of 32 kB.
+        List<String> written = IntStream.range(0, 5000)
+                .mapToObj(i -> "key-" + i + "-of-a-supplier.example.com")
+                .toList();
+        apply(written.size(), i -> document("d" + i, written.get(i), 1));
         copy.shard.commit();
 
         Vector keys = select(n(Op.EQ, 1), 1).values().column(0);
-        assertThat(IntStream.range(0, keys.size()).mapToObj(keys::get))
-                .containsExactlyElementsOf(
-                        IntStream.range(0, 40).mapToObj(i -> "k" + i).toList());
+        assertThat(IntStream.range(0, keys.size()).mapToObj(keys::get).toList()).isEqualTo(written);
     }
 
     private int bytesOf(Expr filter) {
