@@ -34,3 +34,8 @@ It took 81 core-hours. [Capacity](../docs/capacity.md) has the figures, and [the
 
 - That the index was being built and dropped again. Those builds were of projections by text, and the log does not tell the two apart.
 - That the first collapse came only from two nodes that were still building. It happened again when all had finished.
+
+## The second run: the question
+
+The faults above were mended on one machine, which cannot show them. With default settings, does the same eighth now fit, build, restart and carry 300 joins a second, also while a node is away?
+What does one stream between two machines carry? Six data nodes and a client answer that, and decide whether the whole is worth borrowing.
