@@ -6,6 +6,7 @@ client=               # the client's host. SETTINGS must set this too, and may s
 files_port=8240
 replicas=2
 warm_rounds=20        # the most rounds of warming, which ends sooner once every join finds its index and those have stopped growing
+warm_connections=16
 supplier_changes=3600000 # an hour's worth, made before anything is timed
 round=20              # seconds for each, and for the writes alone
 rates=(25 50 100 200) # joins a second, tried in turn for $warmup and $healthy seconds each
@@ -133,7 +134,7 @@ stage_fill() {
 stage_warm() {
   local bytes=0 declined=0 bytes_before declined_before number
   for ((number = 1; number <= warm_rounds; number++)); do
-    alone $((round + 120)) --connections 4 --duration "$round"
+    alone $((round + 120)) --connections "$warm_connections" --duration "$round"
     snapshot warm
     bytes_before=$bytes bytes=$(total warm 'cutline_memory_bytes{use="projections"}')
     declined_before=$declined declined=$(total warm cutline_joins_declined_total)
@@ -174,19 +175,25 @@ stage_kinds() {
   done
 }
 
-# The heaviest query of each kind.
-stage_plans() {
+# A heavy query of each kind, and a `latest` whose plan differs.
+examples() {
   local join="orders o JOIN suppliers s ON o.domain = s.domain" german="s.country = 'DE' AND s.rating >= 3"
-  local year="o.created_at >= '2026-01-01'" sums="count(*), sum(o.amount_cents)" query
-  for query in \
-    "o._id, o.amount_cents, o.created_at, s.name FROM $join WHERE $german ORDER BY o.created_at DESC, o._id, s._id LIMIT 100" \
+  local year="o.created_at >= '2026-01-01'" sums="count(*), sum(o.amount_cents)"
+  local latest="o._id, o.amount_cents, o.created_at, s.name FROM $join" newest="ORDER BY o.created_at DESC, o._id, s._id LIMIT 100"
+  printf 'SELECT %s\n' \
     "s.category, $sums FROM $join WHERE $german AND $year GROUP BY 1" \
     "s.domain, sum(o.amount_cents) FROM $join WHERE s.category = 'cat00' AND s.verified AND o.status = 'open' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20" \
-    "o._id, o.status, s.name, s.rating FROM ${join/JOIN/LEFT JOIN} WHERE o.buyer_id = 0 AND $year" \
+    "$latest WHERE $german $newest" \
+    "$latest WHERE s.country = 'C39' AND s.rating >= 4.5 $newest" \
+    "o._id, o.status, s.name, s.rating FROM ${join/JOIN/LEFT JOIN} WHERE o.buyer_id = 1000 AND $year" \
+    "$sums FROM $join WHERE match(s.name, 'a') AND o.status <> 'cancelled'" \
     "b.region, $sums FROM $join JOIN buyers b ON o.buyer_id = b.buyer_id WHERE $german AND b.tier = 't0' AND $year GROUP BY 1" \
-    "count(*) FROM suppliers s WHERE s.country = 'DE' AND NOT EXISTS (SELECT 1 FROM orders o WHERE o.domain = s.domain AND $year)"; do
-    sql "EXPLAIN ANALYZE SELECT $query"
-  done
+    "count(*) FROM suppliers s WHERE s.country = 'DE' AND NOT EXISTS (SELECT 1 FROM orders o WHERE o.domain = s.domain AND $year)"
+}
+
+stage_plans() {
+  local query
+  while IFS= read -r query; do sql "EXPLAIN ANALYZE $query"; done < <(examples)
 }
 
 stage_export() {
