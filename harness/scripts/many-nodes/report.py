@@ -117,13 +117,13 @@ def main() -> None:
     for processor, count in collections.Counter(server.processor for server in servers).most_common():
         print("%d x %s" % (count, processor))
     for event in events:
-        if event[1] != "timed":
+        if event[1:2] != ["timed"]:
             print("%4d s  %s" % (int(event[0]) - int(events[0][0]), " ".join(event[1:])))
-    timed = [event for event in events if event[1] == "timed"][-1]
+    timed = [event for event in events if event[1:2] == ["timed"]][-1]
     origin, healthy, turn = (int(cell) for cell in timed[2:5])
     samples = read_samples(client, origin, servers)
     began = samples[0]["at"]
-    loaded = next(int(event[0]) for event in events if event[1] == "loaded")
+    loaded = next(int(event[0]) for event in events if event[1:2] == ["loaded"])
     print("before the first request, %d s\n  %s" % (began - loaded, cpu(servers, loaded, began)))
     if origin - began >= 1:
         print_phase("warm-up", began, origin, samples, servers)
