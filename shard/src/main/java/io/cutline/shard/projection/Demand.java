@@ -415,6 +415,7 @@ final class Demand {
     synchronized void schedule() {
         pressed = large
                 && (!keeper.serves()
+                        || keeper.lagsBehindEpochs()
                         || keeper.projection().filter(Projection::isCrowded).isPresent());
         if (scheduled || forgotten || working.isLocked()) {
             return;
@@ -429,6 +430,7 @@ final class Demand {
         boolean canWait = large
                 && !workshop.mode().isForced()
                 && (!builds || keeper.serves())
+                && !keeper.lagsBehindEpochs()
                 && keeper.projection().filter(Projection::isCrowded).isEmpty();
         int threads = builds && !canWait ? threadsFor(rows) : 1;
         scheduled = true;

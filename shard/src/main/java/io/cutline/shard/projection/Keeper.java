@@ -45,6 +45,7 @@ final class Keeper {
     private static final int BYTES_PER_TEXT = 6;
 
     private static final int FEW_KEYWORDS = 1 << 16;
+    private static final int MOST_LAGGING_SLABS = 2;
     private static final int REWRITTEN_SHARE = 16;
     private static final int TICKS_AFTER_FAILURE = 30;
     private static final int TICKS_AFTER_OVERRUN = 4;
@@ -400,6 +401,13 @@ final class Keeper {
         List<SharedField> fields = wanted.columns().stream().map(Stored::field).toList();
         kept.members().forEach(member -> member.keepColumns(column -> fields.contains(column.field())));
         return kept.plan(List.of(), wanted.aids(), checkpoint);
+    }
+
+    /** Whether several slabs are in epochs that their origins will soon drop, or have. Keys are then slow to locate. */
+    boolean lagsBehindEpochs() {
+        return projection()
+                .filter(kept -> kept.slabs().homes().notFollowed(epochs()).size() > MOST_LAGGING_SLABS)
+                .isPresent();
     }
 
     boolean isUntidy() {
