@@ -31,6 +31,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Sustained writes](sustained-writes.md)
 - [When to checkpoint](checkpoints.md)
 - [Cheaper writes](cheaper-writes.md)
+- [Quicker loading](quicker-loading.md)
 - [One gate for writes](write-gate.md)
 - [Placing, moving and rebuilding copies](placement.md). *Partly reversed: the ring gave way to [replica-sets](replica-sets.md).*
 - [Sets of three nodes, and how many groups](replica-sets.md)
@@ -68,6 +69,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [The join index on a worker: slabs](join-index-layout.md)
 - [Scanning the join index for less](join-index-scan.md)
 - [Saving join indices](join-index-files.md)
+- [Fitting 250 million orders into 32 GB](fitting-a-node.md)
 - [Fifty bytes a row](fifty-bytes.md)
 - [Lean segments](lean-segments.md)
 - [Keys in a useful order](key-order.md)

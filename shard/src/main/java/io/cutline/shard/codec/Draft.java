@@ -41,7 +41,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.Version;
 
 /**
- * A segment on the heap, for Lucene to write as it would a merged one. It takes the fields that a writer would, in a third of the time,
+ * A segment on the heap, for Lucene to write as it would a merged one. It takes the fields that a writer would, in less time,
  * since it keeps only plain arrays (journal/quicker-loading.md). For one thread.
  */
 public final class Draft extends CodecReader {
