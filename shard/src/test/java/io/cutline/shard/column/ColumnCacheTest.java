@@ -7,7 +7,6 @@ import io.cutline.core.data.Type;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.settings.NodeSettings;
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
@@ -109,7 +108,7 @@ class ColumnCacheTest {
             assertThat(column.codes(1) != null).isEqualTo(loads);
             System.gc();
             assertThat(replaced.refersTo(null)).isTrue();
-            Reference.reachabilityFence(column);
+            assertThat(column.cachedRows()).isZero();
         }
     }
 }
