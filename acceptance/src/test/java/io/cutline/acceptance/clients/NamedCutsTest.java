@@ -66,6 +66,27 @@ class NamedCutsTest {
     }
 
     @Test
+    void aSearchKnowsOfUnmappedFieldsOnlyWhatWasKnownAtTheCut() {
+        String late = "{'query': {'term': {'late': 1}}}";
+        create("loose", "");
+        send("PUT /_cuts/unmapped", "{'indices': ['loose']}").require();
+        send(
+                        "PUT /loose/_mapping",
+                        "{'dynamic': true, 'always_dynamic': true, 'properties': {'late': {'type': 'long'}}}")
+                .require();
+        assertRefused(send("POST /loose/_search?cut=unmapped", late), 400, "is not mapped");
+
+        send("PUT /_cuts/mapped", "{'indices': ['loose']}").require();
+        send("PUT /loose/_mapping", "{'dynamic': false}").require();
+        assertThat(send("POST /loose/_count?cut=mapped", late.replace("late", "never"))
+                        .require()
+                        .get("count"))
+                .hasToString("0");
+        send("DELETE /_cuts/unmapped", "").require();
+        send("DELETE /_cuts/mapped", "").require();
+    }
+
+    @Test
     void everyInterfaceReadsItUntilItIsDeleted() throws SQLException {
         create("closed", "");
         String id = send("PUT /_cuts/2026-12", "{'indices': ['closed', 'parts']}")

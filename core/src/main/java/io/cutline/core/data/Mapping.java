@@ -266,12 +266,10 @@ public record Mapping(
         return revised(other, keepDeletesMillis).with(other.fields);
     }
 
-    /** As it was when it had so many. */
-    public Mapping withFirstFields(int count) {
-        return fields.size() <= count
-                ? this
-                : new Mapping(
-                        fields.subList(0, count), dynamic, meta, keepDeletesMillis, revision, alwaysDynamic, templates);
+    /** When it had so many fields, and these rules for the others. */
+    public Mapping asItWas(int count, Map<String, Dynamic> dynamicThen, Map<String, Boolean> alwaysThen) {
+        List<Field> first = fields.subList(0, Math.min(count, fields.size()));
+        return new Mapping(first, dynamicThen, meta, keepDeletesMillis, revision, alwaysThen, templates);
     }
 
     public Mapping keepingDeletes(long millis) {

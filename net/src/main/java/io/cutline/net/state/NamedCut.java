@@ -1,6 +1,8 @@
 package io.cutline.net.state;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import java.util.HashMap;
 import java.util.List;
@@ -43,8 +45,17 @@ public record NamedCut(
      *
      * @param fields how many it had. Later ones follow those in its mapping
      * @param aliases those that stood for no index outside the cut
+     * @param dynamic its mapping's, as is {@code alwaysDynamic}. They tell a search whether a document may have a field beyond those
      */
-    public record Covered(String name, UUID uuid, int epoch, int fields, List<String> aliases, List<Long> seqNos) {
+    public record Covered(
+            String name,
+            UUID uuid,
+            int epoch,
+            int fields,
+            List<String> aliases,
+            List<Long> seqNos,
+            @Added(tag = 0) Map<String, Mapping.Dynamic> dynamic,
+            @Added(tag = 1) Map<String, Boolean> alwaysDynamic) {
         public Covered(IndexInfo index, List<String> aliases) {
             this(
                     index.name(),
@@ -52,15 +63,17 @@ public record NamedCut(
                     index.epoch(),
                     index.mapping().fields().size(),
                     aliases,
-                    List.of());
+                    List.of(),
+                    index.mapping().dynamic(),
+                    index.mapping().alwaysDynamic());
         }
 
         public Covered at(List<Long> numbers) {
-            return new Covered(name, uuid, epoch, fields, aliases, numbers);
+            return new Covered(name, uuid, epoch, fields, aliases, numbers, dynamic, alwaysDynamic);
         }
 
         public Covered withoutAliases() {
-            return new Covered(name, uuid, epoch, fields, List.of(), seqNos);
+            return new Covered(name, uuid, epoch, fields, List.of(), seqNos, dynamic, alwaysDynamic);
         }
 
         /** Empty if a loss of the metadata has forgotten it. */
@@ -154,7 +167,7 @@ public record NamedCut(
             aliases.keySet().removeAll(taken);
             then.ifPresent(own -> own.aliases.forEach(alias -> aliases.put(alias, AliasWrites.NEVER)));
             return index.withAliases(aliases, 0)
-                    .withMapping(then.map(own -> index.mapping().withFirstFields(own.fields))
+                    .withMapping(then.map(own -> index.mapping().asItWas(own.fields, own.dynamic, own.alwaysDynamic))
                             .orElse(index.mapping()));
         });
     }
