@@ -188,7 +188,7 @@ def main() -> None:
         time.sleep(random.uniform(6, 10))
         say(fault, "on node", node := random.choice(lab.nodes), "after", dict(clients.checks))
         deal(lab, fault, node)
-        clients.hold("O3", lab.green() is not None and not lab.exited(), lab.trouble)
+        clients.hold("O3", lab.green() is not None and not lab.exited(), f"no recovery from {fault}")
         if clients.broken:
             break
     clients.running = False
