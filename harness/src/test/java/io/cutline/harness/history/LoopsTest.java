@@ -93,7 +93,8 @@ class LoopsTest {
         List<Answer> swapped = new ArrayList<>();
         for (int i = 0; i < BY_SQL.size(); i++) {
             Answer other = BY_SQL.get((i + QueryKind.values().length) % BY_SQL.size());
-            swapped.add(new Answer(BY_SQL.get(i).query(), BY_SQL.get(i).seqNos(), other.digest()));
+            Answer own = BY_SQL.get(i);
+            swapped.add(new Answer(own.query(), own.seqNos(), other.digest(), own.received()));
         }
         long changed =
                 swapped.stream().filter(answer -> !BY_SQL.contains(answer)).count();
