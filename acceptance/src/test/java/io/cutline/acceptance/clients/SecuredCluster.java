@@ -1,5 +1,6 @@
 package io.cutline.acceptance.clients;
 
+import io.cutline.acceptance.OnePerClass;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Login;
 import io.cutline.tools.client.RestClient.Response;
@@ -19,9 +20,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.extension.ExtensionContext;
-import org.junit.jupiter.api.extension.ParameterContext;
-import org.junit.jupiter.api.extension.ParameterResolver;
 
 /** Two nodes unless it is told otherwise, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
 public final class SecuredCluster implements AutoCloseable {
@@ -34,16 +32,10 @@ public final class SecuredCluster implements AutoCloseable {
     final LocalCluster nodes;
     private final HttpClient http;
 
-    /** Gives tests one between them. */
-    static final class Shared implements ParameterResolver {
-        @Override
-        public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
-            return parameter.getParameter().getType() == SecuredCluster.class;
-        }
-
-        @Override
-        public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
-            return context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(SecuredCluster.class);
+    /** Gives the tests of a class one between them. */
+    static final class Shared extends OnePerClass<SecuredCluster> {
+        Shared() {
+            super(SecuredCluster.class, SecuredCluster::new);
         }
     }
 

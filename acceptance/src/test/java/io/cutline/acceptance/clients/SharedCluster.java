@@ -3,33 +3,22 @@ package io.cutline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.acceptance.OnePerClass;
 import io.cutline.harness.local.LocalCluster;
-import org.junit.jupiter.api.extension.ExtensionContext;
-import org.junit.jupiter.api.extension.ParameterContext;
-import org.junit.jupiter.api.extension.ParameterResolver;
 
 /**
- * Gives the tests that harm no node one cluster between them. It holds 5,000 {@code parts}, numbered {@code n} from 0,
+ * Gives a class's tests that harm no node one cluster between them. It holds 5,000 {@code parts}, numbered {@code n} from 0,
  * and their two {@code makers}: the even parts' is in DE, and the odd parts' in FR. Tests write to indices of their own.
  */
-final class SharedCluster implements ParameterResolver {
+final class SharedCluster extends OnePerClass<LocalCluster> {
     static final int PARTS = 5000;
 
-    @Override
-    public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
-        return parameter.getParameter().getType() == LocalCluster.class;
+    SharedCluster() {
+        super(LocalCluster.class, SharedCluster::startLoaded);
     }
 
-    @Override
-    public LocalCluster resolveParameter(ParameterContext parameter, ExtensionContext context) {
-        var store = context.getRoot().getStore(ExtensionContext.Namespace.create(SharedCluster.class));
-        LocalCluster cluster = store.computeIfAbsent(
-                "cluster", _ -> LocalCluster.ofNodes(3).heap("768m").start(), LocalCluster.class);
-        store.computeIfAbsent("data", _ -> load(cluster));
-        return cluster;
-    }
-
-    private static JsonNode load(LocalCluster cluster) {
+    private static LocalCluster startLoaded() {
+        LocalCluster cluster = LocalCluster.ofNodes(3).heap("768m").start();
         cluster.rest(0).put("/parts", """
                 {"settings": {"number_of_shards": 4}, "mappings": {"properties": {
                   "n": {"type": "integer"}, "name": {"type": "text"}, "maker": {"type": "keyword"},
@@ -51,6 +40,6 @@ final class SharedCluster implements ParameterResolver {
         JsonNode reply =
                 cluster.rest(1).post("/_bulk?refresh=wait_for", bulk.toString()).require();
         assertThat(reply.get("errors").asBoolean()).isFalse();
-        return reply;
+        return cluster;
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.acceptance.sql;
 
+import io.cutline.acceptance.OnePerClass;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.RestClient;
 import java.io.IOException;
@@ -14,11 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.extension.ExtensionContext;
-import org.junit.jupiter.api.extension.ParameterContext;
-import org.junit.jupiter.api.extension.ParameterResolver;
 
-/** A cluster and a PostgreSQL that hold the same tables. One pair serves every test that asks for it. */
+/** A cluster and a PostgreSQL that hold the same tables. One pair serves all the tests of a class. */
 final class Twins implements AutoCloseable {
     private static final int NODES = 3;
     private static final int CLIENTS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 6);
@@ -29,15 +27,9 @@ final class Twins implements AutoCloseable {
     private final Indices indices;
     private List<Table> loaded = List.of();
 
-    static final class Shared implements ParameterResolver {
-        @Override
-        public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
-            return parameter.getParameter().getType() == Twins.class;
-        }
-
-        @Override
-        public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
-            return context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(Twins.class);
+    static final class Shared extends OnePerClass<Twins> {
+        Shared() {
+            super(Twins.class, Twins::new);
         }
     }
 

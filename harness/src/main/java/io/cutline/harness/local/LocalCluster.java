@@ -31,6 +31,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Thread atExit = new Thread(this::destroy, "stop-cluster");
     private final Set<Integer> down = ConcurrentHashMap.newKeySet();
     private volatile List<Node> nodes = List.of();
+    private boolean holdsPorts;
 
     /** Starts nodes in the launcher's place. */
     interface Starter {
@@ -119,6 +120,7 @@ public final class LocalCluster implements AutoCloseable {
         this.options = options;
         dir = options.dir.orElseGet(() -> Folders.temporary().resolve("cluster"));
         basePort = options.basePort.orElseGet(() -> Ports.freeRange(10 * options.nodes + 1));
+        holdsPorts = options.basePort.isEmpty();
     }
 
     public static Builder ofNodes(int nodes) {
@@ -271,6 +273,10 @@ public final class LocalCluster implements AutoCloseable {
 
     private synchronized void destroy() {
         killAll();
+        if (holdsPorts) {
+            holdsPorts = false;
+            Ports.release(basePort);
+        }
         if (options.dir.isEmpty()) {
             Folders.delete(dir.getParent());
         }

@@ -1,13 +1,14 @@
 package io.cutline.harness.local;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -24,7 +25,7 @@ public final class Ports {
     private static final int BLOCK = 100;
 
     /** The first port of each block that this process has taken, which keeps others off it while its nodes are down. */
-    private static final Queue<ServerSocket> CLAIMS = new ConcurrentLinkedQueue<>();
+    private static final Map<Integer, ServerSocket> CLAIMS = new ConcurrentHashMap<>();
 
     private Ports() {}
 
@@ -42,6 +43,15 @@ public final class Ports {
             }
         }
         throw new IllegalStateException("found no " + count + " free ports in a row");
+    }
+
+    /** Gives back a range from {@link #freeRange}, since a machine has fewer than 200 blocks. */
+    static void release(int first) {
+        try {
+            CLAIMS.remove(first - 1).close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The first ports of the blocks that have {@code count} more after them, none of which is in the range. */
@@ -65,7 +75,8 @@ public final class Ports {
 
     private static boolean claim(int port) {
         try {
-            return CLAIMS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+            CLAIMS.put(port, new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+            return true;
         } catch (IOException taken) {
             return false;
         }
