@@ -9,6 +9,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -25,6 +27,7 @@ final class SqlReader implements Runnable {
     private final Node node;
     private final Notebook notebook;
     private final RandomGenerator random;
+    private final List<Mode> deck = new ArrayList<>();
     private long connectionNumber;
     private long sent;
     private Mode mode = Mode.REFRESH;
@@ -55,7 +58,7 @@ final class SqlReader implements Runnable {
     }
 
     private void step(Statement statement) throws SQLException {
-        Reads.Request request = reads.next(MODES.get(random.nextInt(MODES.size())), random);
+        Reads.Request request = reads.next(nextMode(), random);
         mode = request.mode();
         switch (mode) {
             case REFRESH -> read(statement, request);
@@ -67,6 +70,15 @@ final class SqlReader implements Runnable {
                 recall(statement);
             }
         }
+    }
+
+    /** Deals from a shuffled deck, so that even a short run has every mode. */
+    private Mode nextMode() {
+        if (deck.isEmpty()) {
+            deck.addAll(MODES);
+            Collections.shuffle(deck, random);
+        }
+        return deck.removeLast();
     }
 
     /** It may go backwards, so it counts as another connection's. The pause lets other nodes answer. */
