@@ -120,15 +120,29 @@ final class DerivedCodecs {
                     first, value -> (Set<?>) value, items -> Collections.unmodifiableSet(new LinkedHashSet<>(items)));
         }
         if (raw == Optional.class) {
-            return items(
-                    first,
-                    value -> ((Optional<?>) value).stream().toList(),
-                    items -> items.stream().findFirst());
+            return optional(first);
         }
         if (raw == Map.class) {
             return map(first, of(arguments[1]));
         }
         throw new IllegalArgumentException("no codec for " + raw);
+    }
+
+    /** As a list of one item or none. */
+    private static Codec<Object> optional(Codec<Object> item) {
+        return codec(
+                (out, value) -> {
+                    Optional<?> content = (Optional<?>) value;
+                    out.writeCount(content.isPresent() ? 1 : 0);
+                    if (content.isPresent()) {
+                        item.write(out, content.get());
+                    }
+                },
+                in -> switch (in.readLength()) {
+                    case 0 -> Optional.empty();
+                    case 1 -> Optional.of(item.read(in));
+                    default -> throw new IllegalArgumentException("an optional value has several items");
+                });
     }
 
     private static Codec<Object> items(

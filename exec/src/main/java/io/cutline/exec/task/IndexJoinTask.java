@@ -112,8 +112,12 @@ final class IndexJoinTask extends NumbersTask {
                 memory.add(size);
                 wanted = run.wanted();
                 fragment.ranges().fitted(from, to, size, pageBytes);
-                return Optional.of(Lists.map(
-                        slice.shards(), shard -> shard.at(shard.cursor().atBatch(to))));
+                return Optional.of(
+                        to == driver.size()
+                                ? List.of()
+                                : Lists.map(
+                                        slice.shards(),
+                                        shard -> shard.at(shard.cursor().atBatch(to))));
             }
             held.close();
             if (to - from == 1) {

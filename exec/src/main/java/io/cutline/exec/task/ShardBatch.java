@@ -3,6 +3,7 @@ package io.cutline.exec.task;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import java.util.ArrayList;
@@ -53,11 +54,16 @@ record ShardBatch(List<Readers.Position> shards) {
 
     /** Those of these shards that are at the lowest key batch. */
     ShardBatch furthestBehind() {
-        int lowest =
-                shards.stream().mapToInt(shard -> shard.cursor().batch()).min().orElse(0);
-        return new ShardBatch(shards.stream()
-                .filter(shard -> shard.cursor().batch() == lowest)
-                .toList());
+        int lowest = Integer.MAX_VALUE;
+        int highest = 0;
+        for (Readers.Position shard : shards) {
+            lowest = Math.min(lowest, shard.cursor().batch());
+            highest = Math.max(highest, shard.cursor().batch());
+        }
+        int batch = lowest;
+        return lowest >= highest
+                ? this
+                : new ShardBatch(Lists.filter(shards, shard -> shard.cursor().batch() == batch));
     }
 
     /** Whether a cursor lies inside a shard, where only a scan in order can start. */

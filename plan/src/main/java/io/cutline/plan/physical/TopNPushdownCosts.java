@@ -104,7 +104,7 @@ final class TopNPushdownCosts {
     private Priced price(boolean bloomFiltered, int growth) {
         double passing = 1;
         boolean numbered = keys.stream().allMatch(Keys::numbered);
-        double cost = Costs.PER_SHARD * shards;
+        double cost = bloomFiltered && numbered ? 0 : Costs.PER_SHARD * shards;
         for (Keys some : bloomFiltered ? keys : List.<Keys>of()) {
             passing *= some.rows() / some.possible();
             cost += Costs.PER_STAGE

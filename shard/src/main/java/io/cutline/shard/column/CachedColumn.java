@@ -185,10 +185,14 @@ public final class CachedColumn {
         CpuScheduler.lock(building);
         long workingBytes = PartColumns.isLarge(source) ? (long) WORKING_BYTES_PER_ROW * source.rows() : 0;
         cache.recordWork(workingBytes);
+        boolean slow = source.isSealed() && cache.beingBuilt.add(source);
         try {
             return arrays.get();
         } finally {
             cache.recordWork(-workingBytes);
+            if (slow) {
+                cache.beingBuilt.remove(source);
+            }
             Codes built = codes;
             if (built != null && !Objects.equals(built.dictionary(), field.dictionary())) {
                 evict();

@@ -58,6 +58,9 @@ public final class ColumnCache {
     private final Set<CachedColumn> columns = ConcurrentHashMap.newKeySet();
     private final Map<FieldName, SharedField> fields = new ConcurrentHashMap<>();
     private final Map<FieldName, Long> numberedAtTicks = new ConcurrentHashMap<>();
+    /** The segments of which some array is being built. It is only a hint, and may lack one that has two builds. */
+    final Set<ColumnSource> beingBuilt = ConcurrentHashMap.newKeySet();
+
     private final ReentrantLock trimming = new ReentrantLock();
 
     /** Of the {@linkplain #aside second cache}: the first one's parts that have columns in it. */

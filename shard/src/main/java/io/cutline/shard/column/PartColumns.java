@@ -37,6 +37,11 @@ public final class PartColumns {
         return field.cache().equals(cache) ? add(field) : asideIn(field.cache()).get(field);
     }
 
+    /** Whether a scan might have to wait for another thread's build. */
+    public boolean areBeingBuilt() {
+        return !cache.beingBuilt.isEmpty() && cache.beingBuilt.contains(source);
+    }
+
     /** Builds what scans of the index have asked for, so that none of them has to. */
     public void warm(UUID index) {
         for (SharedField field : cache.askedFields(index)) {

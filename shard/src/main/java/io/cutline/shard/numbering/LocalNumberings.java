@@ -120,10 +120,14 @@ public final class LocalNumberings implements Numberings {
         List<ShardNumberings> awaited = new ArrayList<>();
         asked.forEach((shard, reader) -> {
             Renewal renewal = ask(shard, key);
-            if (renewal.isWorthAwaiting()) {
-                awaited.add(shard);
-                CpuScheduler.keepingCore(() -> Effort.unstoppable(
-                        () -> attempt(shard, () -> renewal.proposeFirst(demand, reader, proposals))));
+            // Only the scan that proposes waits. The others go by their keys, as they must until the join index is
+            // built.
+            if (renewal.isWorthProposingAtOnce()) {
+                CpuScheduler.keepingCore(() -> Effort.unstoppable(() -> attempt(shard, () -> {
+                    if (renewal.proposeFirst(demand, reader, proposals)) {
+                        awaited.add(shard);
+                    }
+                })));
             }
         });
         proposals.await(awaited);

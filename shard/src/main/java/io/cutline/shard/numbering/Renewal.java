@@ -43,7 +43,6 @@ final class Renewal {
     private volatile long askedAtTick;
     private volatile long nextTryTick;
     private volatile boolean hasTried;
-    private volatile boolean awaitsFirst = true;
 
     /** How long to wait after the next epoch that this replica fails to keep. Each costs every other node too. */
     private long ticksAfterLoss = LEAST_TICKS;
@@ -82,23 +81,23 @@ final class Renewal {
     }
 
     /** Whether its first numbers cost less than the scans that would otherwise go without them. */
-    boolean isWorthAwaiting() {
-        if (!awaitsFirst || shard.shard().count() >= ROWS_PER_SCAN) {
-            return false;
-        }
-        awaitsFirst = shard.of(key).stream().allMatch(LocalEpoch::isAwaited);
-        return awaitsFirst;
+    boolean isWorthProposingAtOnce() {
+        return !hasTried
+                && shard.shard().count() < ROWS_PER_SCAN
+                && shard.of(key).isEmpty();
     }
 
-    /** Sends the first wish as soon as there is one, for the cut of the scan that asks. Any later try is left to the background. */
-    synchronized void proposeFirst(Demand demand, PartsReader reader, Proposals proposals) throws IOException {
-        if (!hasTried && scans.get() >= LEAST_SCANS && shard.of(key).isEmpty() && shard.couldSort()) {
+    /** Sends the first wish as soon as there is one, for the cut of the scan that asks, and says so. Any later try is left to the background. */
+    synchronized boolean proposeFirst(Demand demand, PartsReader reader, Proposals proposals) throws IOException {
+        boolean due = !hasTried && scans.get() >= LEAST_SCANS && shard.of(key).isEmpty() && shard.couldSort();
+        if (due) {
             tried();
             proposals.send(
                     shard,
                     new Write.Renumber(
                             key, demand.orderAfter(List.of(), true, reader), 0, Optional.of(reader.seqNo())));
         }
+        return due;
     }
 
     /** For one thread. */
@@ -163,10 +162,6 @@ final class Renewal {
 
     /** Says that its wish has been sent. */
     void tried() {
-        // Scans wait only for the first try, since a shard may be without a leader for long.
-        if (hasTried) {
-            awaitsFirst = false;
-        }
         hasTried = true;
         scans.set(0);
         nextTryTick = Math.max(nextTryTick, room.tick() + TICKS_BETWEEN_TRIES);

@@ -25,6 +25,11 @@ final class ColumnDigests {
     private final String encoded;
     private final Map<UUID, Integer> positions = new HashMap<>();
 
+    /** Recent answers, since a scan asks for each part and a digest is dear. Threads may overwrite each other's. */
+    private final Found[] found = new Found[32];
+
+    private record Found(Column column, int position) {}
+
     private ColumnDigests(String encoded) {
         this.encoded = encoded;
         ByteBuffer digests = ByteBuffer.wrap(Base64.getDecoder().decode(encoded));
@@ -49,7 +54,13 @@ final class ColumnDigests {
 
     /** -1 if the list lacks the column, with exactly this type and these options. */
     int positionOf(Column column) {
-        return positions.getOrDefault(next(ByteBuffer.wrap(digestOf(column))), -1);
+        int slot = column.name().hashCode() & (found.length - 1);
+        Found last = found[slot];
+        if (last == null || !last.column.equals(column)) {
+            last = new Found(column, positions.getOrDefault(next(ByteBuffer.wrap(digestOf(column))), -1));
+            found[slot] = last;
+        }
+        return last.position;
     }
 
     private static UUID next(ByteBuffer digests) {

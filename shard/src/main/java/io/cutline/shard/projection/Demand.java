@@ -62,7 +62,7 @@ final class Demand {
     /** Extents that are older may name epochs that have ended. */
     private static final int TICKS_TOLD = 5;
 
-    /** A build that scans wait for takes a thread for so many rows. It leaves half the cores, or for a join index only one. */
+    /** A large build that scans wait for takes a thread for so many rows. It leaves half the cores, or for a join index only one. */
     private static final int ROWS_PER_THREAD = 1 << 20;
 
     private static final int MOST_THREADS = 16;
@@ -432,7 +432,7 @@ final class Demand {
                 && (!builds || keeper.serves())
                 && !keeper.lagsBehindEpochs()
                 && keeper.projection().filter(Projection::isCrowded).isEmpty();
-        int threads = builds && !canWait ? threadsFor(rows) : 1;
+        int threads = builds && large && !canWait ? threadsFor(rows) : 1;
         scheduled = true;
         (canWait ? workshop.builders().slow() : workshop.builders().quick()).execute(() -> {
             try {

@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import com.google.common.collect.Iterables;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.SortKey;
@@ -131,7 +132,7 @@ public final class ColumnScanner implements Scanner {
                 return inOrder(slices, bound, sink.asPages());
             }
         } else if (usable(sort).isEmpty()) {
-            return inOrder(slices, Scan.Sieve.NONE, sink.asPages());
+            return inOrder(busyOnesLast(slices), Scan.Sieve.NONE, sink.asPages());
         }
         Scan scan = new Scan(filter, fields, sink.memory());
         SortKey key = sort.get();
@@ -145,12 +146,19 @@ public final class ColumnScanner implements Scanner {
         return scan.visited();
     }
 
+    /** An index's first scans come together. In one order they would all wait, part after part, for the one that builds. */
+    private static Iterable<Slice> busyOnesLast(List<Slice> slices) {
+        List<Slice> busy = new ArrayList<>(0);
+        return Iterables.concat(
+                Iterables.filter(slices, slice -> !(slice.part().columns().areBeingBuilt() && busy.add(slice))), busy);
+    }
+
     @Override
     public long estimate(List<ShardReader> readers) {
         return Sample.estimate(new Scan(filter, fields, MemoryAccount.small()), Slice.of(readers));
     }
 
-    private long inOrder(List<Slice> slices, Scan.Sieve sieve, Pages sink) {
+    private long inOrder(Iterable<Slice> slices, Scan.Sieve sieve, Pages sink) {
         Scan scan = new Scan(filter, fields, sink.memory());
         scan.siftBy(sieve);
         Pager pager = new Pager(new BatchBuilder(output, filter, sink.memory()), sink);
