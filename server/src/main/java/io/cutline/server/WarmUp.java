@@ -4,7 +4,6 @@ import io.cutline.cluster.ClusterNode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.raft.CheckedFile;
-import io.cutline.server.rehearsal.Rehearsal;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.sql.session.QueryReplay;
 import io.cutline.sql.session.RecentQueries;
@@ -17,15 +16,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Keeps the node's recent queries in a file, and replays them, or a busier node's, between a start and the opening of its ports. A node
- * that has none runs a {@link Rehearsal} in the background instead, once it is being loaded.
- */
+/** Keeps the node's recent queries in a file, and replays them, or a busier node's, between a start and the opening of its ports. */
 final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
@@ -40,33 +34,17 @@ final class WarmUp implements AutoCloseable {
      */
     private static final Samples REPLAYING = new Samples(List.of(), -1, true, 0);
 
-    /** With fewer documents, even cold code keeps up. */
-    private static final long LOADED_DOCUMENTS = 250_000;
-
-    /** A rehearsal's few dozen megabytes are outside the node's pool. */
-    private static final long LEAST_HEAP_BYTES = 1500L << 20;
-
-    private static final int REHEARSED_QUERIES = 800;
-
-    /** Once real queries have had this much CPU, they do the warming. */
-    private static final long QUERIED_NANOS = Duration.ofMillis(500).toNanos();
-
-    private static final Duration LOOK_FOR_LOAD_EVERY = Duration.ofSeconds(1);
-
     private final ThreadScheduler thread = new ThreadScheduler("recent-queries");
     private final SqlService sql;
     private final RecentQueries recent;
     private final Path file;
-    private final Path rehearsalFolder;
     private final JoinIndices joinIndices;
     private Samples saved = Samples.NONE;
-    private volatile boolean closed;
 
     WarmUp(SqlService sql, JoinIndices joinIndices, Path file) {
         this.joinIndices = joinIndices;
         this.sql = sql;
         this.file = file;
-        rehearsalFolder = file.resolveSibling("rehearsal");
         recent = sql.recentQueries();
     }
 
@@ -82,38 +60,6 @@ final class WarmUp implements AutoCloseable {
         }
         save();
         thread.repeat(SAVE_EVERY, this::save);
-        if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES
-                && cluster.cpu().cores() > 1) {
-            thread.execute(() -> rehearseOnceLoaded(cluster));
-        }
-    }
-
-    private void rehearseOnceLoaded(ClusterNode cluster) {
-        BooleanSupplier cold = () -> !closed && cluster.cpu().usedNanos() < QUERIED_NANOS;
-        if (!cold.getAsBoolean()) {
-            return;
-        }
-        if (documentsOn(cluster) < LOADED_DOCUMENTS) {
-            thread.schedule(LOOK_FOR_LOAD_EVERY, () -> rehearseOnceLoaded(cluster));
-            return;
-        }
-        try {
-            LOG.info("warmed up on {} made-up queries", Rehearsal.run(rehearsalFolder, REHEARSED_QUERIES, cold));
-        } catch (IOException | RuntimeException e) {
-            LOG.info("gave up warming on made-up queries: {}", e.toString());
-        }
-    }
-
-    private static long documentsOn(ClusterNode cluster) {
-        return cluster.catalog().state().indices().values().stream()
-                .flatMap(index -> index.groupsOn(cluster.transport().self()).stream()
-                        .flatMap(group -> cluster
-                                .data()
-                                .opened(index, group.firstShard())
-                                .map(shard -> shard.count() * group.shardCount())
-                                .stream()))
-                .mapToLong(Long::longValue)
-                .sum();
     }
 
     private void warmUp(ClusterNode cluster, List<String> seeds) {
@@ -153,7 +99,6 @@ final class WarmUp implements AutoCloseable {
                 return CheckedFile.read(file, Samples.class).orElse(Samples.NONE);
             } finally {
                 Files.deleteIfExists(file);
-                IOUtils.rm(rehearsalFolder);
             }
         } catch (IOException e) {
             LOG.warn("starting without this node's recent queries: {}", e.toString());
@@ -178,7 +123,6 @@ final class WarmUp implements AutoCloseable {
 
     @Override
     public void close() {
-        closed = true;
         thread.close();
         save();
     }
