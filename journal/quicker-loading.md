@@ -11,6 +11,9 @@ Figures are CPU-µs a document, from one profile each of one node on five cores,
 | applying | 1.8 | 1.2 |
 | the whole node | 25 | 15 |
 
+**Side by side the gain is smaller.** On a quiet machine, an untrained node on four cores loaded 8.72 million orders in its first 55 s, against 8.13, as the medians of three alternating runs.
+With the start, the compiler and the client, that is 21.5 CPU-µs a document against 26.3. The cores were not all busy, and so short a load has few merges. Three replicas were not timed.
+
 **Each row is merged once.** A group's log is checkpointed at 128 MB, which with 15 shards makes segments of 35,000 rows, and four levels of merges. For 30 s after a large flush, a shard waits for up to 48 segments instead.
 So the last merges come up to 90 s after a load.
 
