@@ -3,6 +3,8 @@ package io.cutline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +47,26 @@ record SearchTwins(RestClient ours, RestClient theirs, String prefix) {
     /** Empty if both give the same answer. */
     Optional<String> compare(String suffix, String search) {
         String path = "/" + prefix + suffix + "/_search?typed_keys=true&allow_partial_search_results=false";
-        JsonNode expected = theirs.post(path, json(search)).json();
+        JsonNode expected = theirAnswer(path, json(search));
         JsonNode actual = ours.post(path, json(search)).json();
         return (expected.has("error") || actual.has("error")
                         ? Optional.of(expected.path("error") + " and " + actual.path("error"))
                         : difference("", expected, actual))
                 .map(found -> found + "\n  for " + suffix + " " + json(search));
+    }
+
+    /** OpenSearch can skip a hit that belongs on a page once it has a page's worth. So it sorts them all, and the page is taken here. */
+    private JsonNode theirAnswer(String path, String search) {
+        JsonNode asked = Json.parse(search);
+        JsonNode answer = theirs.post(path + "&from=0&size=1000", search).json();
+        if (answer.at("/hits/hits") instanceof ArrayNode hits) {
+            List<JsonNode> page = hits.valueStream()
+                    .skip(asked.path("from").asInt(0))
+                    .limit(asked.path("size").asInt(10))
+                    .toList();
+            hits.removeAll().addAll(page);
+        }
+        return answer;
     }
 
     private static Optional<String> difference(String path, JsonNode expected, JsonNode actual) {
