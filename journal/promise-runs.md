@@ -3,6 +3,28 @@
 The ids are those of [the list](../repro/promises.md). It had 69 promises at f5f98ea, and a second reading of the same documents added Q14 to Q16, M6, O19 to O21 and S8.
 The known issues that are named here are those of ba9da66c. The scripts are in `repro/`.
 
+## The check of snapshots, named cuts and saved views
+
+No fault run found a lost write, a wrong answer or a torn cut. One wrong search was found by hand, and is mended. All nodes were untrained, with `-XX:TieredStopAtLevel=1` and `-Dcutline.cores=2`.
+A run had five cores, its clients included, on a busy machine. *Forced* is `cutline.projections` and `cutline.key_numbers` both `on`. Eighteen nodes, floods and S3 were not tried.
+
+| seed | on | arguments of `promise_check.py`, with `--seconds 8` | result |
+| --- | --- | --- | --- |
+| 11101 | ec4601f3 | forced; `--faults kill@leader,power-all,old-disk,partition@assembler,empty-disk,pause@leader,power-all-lagging --load .08 --beside features,tools` | ok. 17,562 writes, 2,025 answers |
+| 11103 | 96ef2eac | forced; `--faults kill@assembler,power-all,partition@leader,empty-disk,flap@leader,power-all-old --load .08 --beside features,tools` | ok. 14,822 writes, 1,757 answers |
+| 11105 | ec4601f3 | both at random; `--nodes 5 --heap 768m --faults kill@assembler,power-all,deaf@leader,old-disk,pause@assembler,link@leader,stale-wiped-down,flap@leader,snapshot --load .05 --beside features,schema`. Builds and other clusters shared its cores | **P4, P6, Q9, O18**: refused queries, and a cut of 9.4 s. 68,460 writes, 7,345 answers |
+| 11105 | f6ef2d3f | the same without `snapshot`. It was meant as a quiet control, but the acceptance tests shared its cores | **P4, P6, Q9**: beside the pause, writes stalled 17.8 s and a cut aged 29.7 s. 42,951 writes, 4,188 answers |
+| 11105 | 0eba7bc7 | the same without `snapshot`, on six cores that were set aside for it | ok. 31,526 writes, 3,514 answers. The oldest cut beside a fault of one node was 3.0 s |
+
+So the two failures are probably a lack of CPU: in the second, sound nodes logged pauses of 0.3 to 0.6 s and lost their leads. One passing run does not prove that, and no older build was run beside them.
+
+- **`copies_under_faults.py 11201 3 kill,wipe,power-all,old-disk,partition,pause,wipe,power-all`**, forced, on ec4601f3: ok. It made 45,200 writes and deletes of 1,500 ids, 39 restores and 37 named cuts, and read those cuts 175 times through a saved view.
+  It asks any node, and does not choose the replica.
+- **406 random joins equalled SQLite's,** forced, on one node with 60,000 orders, writes between the rounds and one restart. 56 were at named cuts.
+- **The wrong search (N7).** A field was mapped after a cut was named, and `always_dynamic` was then stated, truly. A search of the cut by that field gave no hits, where it had been refused. A named cut now keeps the rules for unmapped fields that its indices had.
+- Each of a snapshot's 15 files was damaged in turn, and each restore was refused. No view, alias or named cut showed a user the rows or a view of an unreadable index.
+- **One test had been lost with the incremental views.** `RepeatedQueriesTest` also compared the random joins with PostgreSQL across writes. It is back, with the join index forced.
+
 ## The check of the join index and format 6
 
 No run found a lost write, a wrong answer or a torn cut. All nodes were untrained, with `-XX:TieredStopAtLevel=1` and `-Dcutline.cores=2`, or 1 among 18. A run had three cores, its clients included, unless its row says otherwise.
