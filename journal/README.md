@@ -114,6 +114,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [The whole with one replica, before the join index](the-whole-with-one-replica.md)
 - [An eighth of Harborline, with three replicas](an-eighth-with-replicas.md)
 - [Cold nodes on a full machine](cold-nodes.md)
+- [The first joins after a load, and small joins by numbers](first-joins.md)
 - [Code that was compiled too early, and the cost of a small bulk](compiled-ahead.md)
 
 ## Clients and operations

@@ -57,7 +57,7 @@ Their sets fell from 1,629 kB to 753, and `spend`'s rose from 146 to 484. It doe
 
 ## The first joins after a load
 
-One node on four cores, with `standard` and 50 joins a second from the moment of the load, refused 328 of 1,000 joins with the join index, and none before it. **That is not mended.**
+One node on four cores, with `standard` and 50 joins a second from the moment of the load, refused 328 of 1,000 joins with the join index, and none before it. [The refusals have gone since, and the delay has not](first-joins.md).
 
 | tried | refused |
 | --- | --- |
