@@ -12,7 +12,7 @@ Six data nodes of 8 cores answer that, with one node that has no data and one cl
 
 ## What happened
 
-It took 81 core-hours. [Capacity](../docs/capacity.md) has the figures, and [these](../results/an-eighth.txt) are the raw lines. Each problem hid the next, and none had shown on one large machine.
+It took 81 core-hours. Tuned by hand, it had a p99 of 394 ms at 200 joins a second, and refused 9% at 300. [These](../results/an-eighth.txt) are the raw lines. Each problem hid the next, and none had shown on one large machine.
 
 1. **The join index was never built.** Joins by text had filled the room for dictionaries with the suppliers' own 30 million keys. The learner stopped, said nothing, and waited ten minutes. We found that only by reading the live heap.
    ec2fc1a0 gives join indices precedence, and warns.
@@ -21,7 +21,7 @@ It took 81 core-hours. [Capacity](../docs/capacity.md) has the figures, and [the
 3. **Then it was short of CPU,** at about 275 joins a second. On a node, 68% of the samples were in slabs: 26% in `Probe.keepRead`, with 17% in `Sight.of`, and 16% in unmerged rows. We suppose that `keepRead` is so dear because a task reads one of the node's two groups,
    so that each row's shard is tested and two replicas walk the same slabs. The benchmark on one machine always read all shards.
 
-## Left open
+## Left open by the first run
 
 - A join by text takes up to 100 s at this size. With a Bloom filter it scans the parts even where slabs exist, and builds their columns again. So a few declines can hold up everything.
 - A replica builds its join index only once it is asked. After three queries, three of six had none.
@@ -39,3 +39,36 @@ It took 81 core-hours. [Capacity](../docs/capacity.md) has the figures, and [the
 
 The faults above were mended on one machine, which cannot show them. With default settings, does the same eighth now fit, build, restart and carry 300 joins a second, also while a node is away?
 What does one stream between two machines carry? Six data nodes and a client answer that, and decide whether the whole is worth borrowing.
+
+## The second run: what happened
+
+It took 94 core-hours and six builds. [Capacity](../docs/capacity.md) has the last one's figures, and [these](../results/an-eighth-mended.txt) are the raw lines. The builds carried several changes each, so their gains are not apart here.
+[The scan](join-index-scan.md), [fitting a node](fitting-a-node.md) and [sixteen sets](sixteen-sets.md) tell each one.
+
+| what we saw | cause | mended by |
+| --- | --- | --- |
+| The heaviest `spend` took 24 ms, but every `buyer` 1 to 9 s. 77% of the CPU built columns. | Dictionaries, which cannot be evicted, took the cache's whole allowance, so it evicted everything else. | 25015f5c |
+| At 100 joins a second, stalls of seconds hit all kinds. | One shard declined a `latest`, whose 96 keys then built a column in all 64 shards, for 12 s. | e05ca0e2 |
+| After six idle minutes, 150 joins a second collapsed it at once. | The suppliers' replicas had dropped epochs that the workers still used. | d723631f |
+| Two nodes ran out of heap. | Replaced dictionaries stayed reachable, and Bloom filters kept bitmaps outside the pool. We infer that these were the cause, and did not reproduce the deaths. | 977a560a, 3f41c388 |
+| One replica in 192 had another digest for a numbering than its twins. | It had kept a buffer that a segment reuses, so some new keys were wrong. That could give wrong answers. | e265796c |
+
+The deaths left writes whose fate the client never learnt, so no answer on that data could be checked. We loaded afresh, and the last build then ran without a failed join.
+
+We did not go on to the whole. The eighth went well only at its end, and there is budget for one try.
+
+### Still open
+
+- The kill's p99 of 441 ms. The surviving twins were up to 86% busy, and bulks waited over a second. We suppose that a process of 28 GB takes that long to close its sockets.
+- A restarted node opens its ports while it is still slow: with its own clients, p99 was 2 s.
+- Five of six nodes had full collections, some with the heap full, while the first joins ran beside the index's build. None had one later.
+- `buyer` takes 8 to 10 µs a row. The whole has eight times the rows for each buyer, so that may set its p99.
+- An export gave 0.64 million rows a second, where the aim is 3.
+- On one machine, `slice` on four nodes of six cores was overloaded after a restart at fd5eced9, in two runs of three, and in none at cdba7ad3. A node of five cores collapsed after the supplier changes too.
+  d02d024a rewrites slabs that lag sooner. Neither case was run again, and nobody bisected the first.
+- A stall of 1.3 s on efd1de42 has no explanation. On `slice`, a join by two columns at a named cut ran for over 45 s, against 0.3 s at the newest cut.
+
+### Wrong guesses
+
+- That the stalls came from the wave of renumbering. It was nearly over, and in the last run a whole wave passed without one.
+- That some call of a join was not hedged, since a kill was followed by a p99 of 1.3 s. The samples put that stall 14 s after the kill.
