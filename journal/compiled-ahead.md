@@ -10,7 +10,7 @@ A join had become a quarter dearer with the one execution model, and [we had not
 13% of all their CPU was in `MemorySegment.get`, in calls that should not exist. That method should compile to one load.
 
 A memory layout links its accessor when it is first used, and the compiler folds only a linked one. [The ahead-of-time cache](warming-up.md) has methods compiled before they have run, so the projection's loops were compiled round a general call.
-That code is never wrong, so it was never compiled again. [`Layouts`](../shard/src/main/java/io/cutline/shard/projection/Layouts.java) now uses each accessor once as it is initialised, which the compiler waits for.
+That code is never wrong, so it was never compiled again. `Layouts` now uses each accessor once as it is initialised, which the compiler waits for.
 Scans by key fell from 25% of the nodes' CPU to 17%, on a shared machine. **Profile the build that ships:** untrained nodes do not have this fault.
 
 The rest is flat. Sockets and waking threads take about a sixth of the nodes' CPU, and no method of ours over 4%. So we tried the compiler's flags, twice each:
