@@ -20,3 +20,11 @@ cluster now holds the first port of its block, so that another cannot take the p
 
 Each is one run, the second on a machine that was busy with other work, and with a few more tests. What remains in `acceptance`
 is `FaultCheckTest`, which starts late and takes as long as before.
+
+## Tests that could fail by chance
+
+b6c57f5b failed CI in some acceptance test, whose name was lost with the log. It passed twice on another machine. We found three ways to fail by chance, and cannot say which it was, if any.
+
+- Classes ran in the file system's order and shared clusters. `JdbcTest` always failed after `LoadTest`, which left an index behind. Each class has its own cluster, and they run in alphabetical order.
+- OpenSearch, as the reference, once left a document off a page. `SearchTest` asks it for all hits, and takes the page itself.
+- A short fault check could draw no `latest` read, and so miss a planted bug. It deals the same mix from a deck, which gives up long streaks of one kind.
