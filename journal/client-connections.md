@@ -17,7 +17,7 @@ Only the last was built; the first two were ruled out on paper.
 
 HTTP connections get platform threads and SQL connections virtual ones. The first draft had virtual threads for both. They
 are never preempted, so busy queries could have held up bulk writes that shared their carriers.
-An HTTP connection that has had to wait for its thread [now shares it](bug-43-floods-of-writes.md), between requests.
+An HTTP connection that has had to wait for its thread [now shares it](bugs/43-floods-of-writes.md), between requests.
 
 Would busy queries starve other SQL connections in the same way? On a node told that it has two processors, with six
 three-way cross joins running, 20 runs of `SELECT 1` took 1 to 11 ms and 10 small counts 3 to 19 ms (the machine was heavily

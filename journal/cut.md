@@ -62,7 +62,7 @@ interval, and `latest` merely compares two readings of one clock.
 
 **Only old cuts are leased.** A lease on 1,656 copies for each of 300 queries a second would cost more than the
 queries. Each node keeps the cuts of the last 20 s unasked. A coordinator that holds a cut older than 3 s tells every node once a
-second, and the lease lapses 20 s after it stops, [unless either is out of touch](bug-45-held-cut-lost.md).
+second, and the lease lapses 20 s after it stops, [unless either is out of touch](bugs/45-held-cut-lost.md).
 
 ## How we know
 
@@ -87,7 +87,7 @@ from all but its voter, so that only the deposed one is heard. It tears all 100 
 
 Between the probes on either side of an instant, at most a few seconds apart, two clocks do not part by more than 200
 parts in a million and then come together again. The simulation plants one clock fault a run, so it does not test two
-that cancel. A clock that stalls makes `age_ms` too small by the length of the stall, though on Linux [not when the machine is suspended](bug-15b-suspended-machine.md).
+that cancel. A clock that stalls makes `age_ms` too small by the length of the stall, though on Linux [not when the machine is suspended](bugs/15b-suspended-machine.md).
 
 ## `refresh=wait_for` on other nodes
 

@@ -28,7 +28,7 @@ The metadata had its new leader 0.2 s after the first takeover. A silent machine
 There were three ways for a lead to move: Ratis's transfer, `Abdication` for a slow disk, and `Takeover`. The first two are now `HandOver`. It and `Takeover` both end by telling the heir to stand. They stay two classes, since one runs on the leader and the other without it.
 Raft's election timer and the metadata's heartbeats are still detectors of their own.
 
-A node that has returned gets its leads back after its 30 s of probation, and not after 5. In the runs above the busiest node had no CPU to spare for the first 20 s. That was not timed, so [the bug](bug-new-leads-handed-back.md) stays open.
+A node that has returned gets its leads back after its 30 s of probation, and not after 5. In the runs above the busiest node had no CPU to spare for the first 20 s. That was not timed, so [the bug](bugs/leads-handed-back.md) stays open.
 
 ## Slow voters
 
@@ -53,7 +53,7 @@ Now a replica that has a leader by the end of its canvass does not claim. Then 4
 | --- | --- |
 | several nodes in different sets, and their return | [on 128 machines](256-nodes.md), p99 went from 108 ms to 138 and 131, and no query failed. A whole zone was not run again |
 | the assembler dies, with the other voters 250 ms apart | `next_assembler_is_far.py quorum` had cuts of 1.8, 1.6 and 1.6 s, where they had been 5.1 to 6.5. A silent assembler was not run |
-| 20% of the assembler's packets lost | `lossy_node_stalls_cuts.py` had cuts of at most 1.7 s in seven spells, on four cores. [Its bug](bug-42-lossy-node.md) needs cores far shorter, so it stays listed |
+| 20% of the assembler's packets lost | `lossy_node_stalls_cuts.py` had cuts of at most 1.7 s in seven spells, on four cores. [Its bug](bugs/42-lossy-node.md) needs cores far shorter, so it stays listed |
 | a pause on [an eighth of the real size](../results/an-eighth.txt) | the requests of 20 s were those sent to the paused node, in a pause of 20 s. The bulks that were planned in the 10 s after it woke had a p99 of 102 ms |
 
 In that last run a *kill* still held bulks for 1.7 s, as a pause does. Our guess is that Linux frees a process's memory before it closes its sockets, so that a node of 30 GB is silent for as long as an election takes. It was not tested.

@@ -22,7 +22,7 @@ tells Ratis that it has every vote in that term, and the nonces are admitted at 
 A new group is the case in which all logs are empty; it has no code of its own.
 
 **Every append names the receiver's nonce**, so nothing sent before a restart or a pledge is taken after it. Votes and term checks
-name it too, so that [a replaced node that wakes](bug-02-woken-predecessor.md) counts for nothing.
+name it too, so that [a replaced node that wakes](bugs/02-woken-predecessor.md) counts for nothing.
 
 A lone voter is trusted at once. With two voters, every restart is a roll call.
 

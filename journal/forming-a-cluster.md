@@ -72,7 +72,7 @@ no later one founds anything. If every folder has been emptied it says so at onc
 
 `FormingTest.aSoleSeedWipedAfterAPowerCutFoundsNothing` failed before the change, with the seed in a cluster of its own.
 What remains: `init` on a wiped sole seed whose cluster is down does found a second cluster, as it was told to. And an *old* disk of a sole
-seed, from its time alone, still goes on alone. Both were closed later: [a sole seed now admits nobody](bug-04-sole-seed.md).
+seed, from its time alone, still goes on alone. Both were closed later: [a sole seed now admits nobody](bugs/04-sole-seed.md).
 
 ## What went wrong
 

@@ -50,7 +50,7 @@ Entries after a flaw are not replayed, and a damaged shard's other segments are 
 
 ## A lone log without its mark
 
-[Bug 5](bug-05-flaw-in-the-last-log-file.md) left a flaw that looks like a tear, where the commit mark is missing. The mark is now written when the log is made, so a lone log without one is damaged. A log of an older build may never have had one. Its file of voters
+[Bug 5](bugs/05-flaw-in-the-last-log-file.md) left a flaw that looks like a tear, where the commit mark is missing. The mark is now written when the log is made, so a lone log without one is damaged. A log of an older build may never have had one. Its file of voters
 has format 4 until the mark is on the disk, and until then it is refused only if it has a flaw too.
 
 **Cost.** After a restart or a recovery election, a group needs the metadata's leader once before it serves. **Left.** Writes that no cut and no learner has held, if every disk that had them goes back (`StaleDiskTest.twoOldDisks…`).

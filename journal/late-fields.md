@@ -11,7 +11,7 @@ refuse the write. What a segment holds for a field is only a faster way to the s
 - A scan already names each column and its SQL type. It now also says whether the field is `text`, since a string of over 32,766 bytes fits
   `text` and not `keyword`. So a copy that has never heard of the field answers like any other.
 - Each shard notes the sequence number from which it parsed each field ([`MappingHistory`](../shard/src/main/java/io/cutline/shard/part/MappingHistory.java)),
-  and commits that with its segments, [by digests of the names](bug-new-fields-of-many-shards.md). Rows lie in sequence order, so the rows that lack a field are the first of a tail or segment, whatever
+  and commits that with its segments, [by digests of the names](bugs/fields-of-many-shards.md). Rows lie in sequence order, so the rows that lack a field are the first of a tail or segment, whatever
   has been merged. A history that is missing, as in an older commit, makes all rows be read from their sources, which is slow and right.
 - [`Part`](../shard/src/main/java/io/cutline/shard/part/Part.java) parses those rows' sources when a column is built or text is read. The column
   cache, projections and change scans all read through it. A cached column or answer never needs to be dropped, because no value ever changes.

@@ -46,7 +46,7 @@ before it removes the other. This was found by reading what the simulation assum
 **An empty voter** may start only beside a leader or enough intact voters, and a learner does not count as one. Otherwise three wiped voters would elect one of themselves, and overrule the learners
 that have the data. The index stays red, and `accept-data-loss` goes on with the learners.
 
-**Two lost disks** are beyond the promises. If they are empty, the group [waits for an operator](bug-08a-two-lost-disks.md). If they are old it goes on, and a learner may then have applied entries that no voter has. It has applied past any
+**Two lost disks** are beyond the promises. If they are empty, the group [waits for an operator](bugs/08a-two-lost-disks.md). If they are old it goes on, and a learner may then have applied entries that no voter has. It has applied past any
 marker, so the gate would trust it. It now closes, and keeps its files, when a current leader's log contradicts a committed entry of its own. Until the first append it may still answer from them.
 
 **A former voter** may have stood in a later term than the group has reached, and Ratis would refuse every leader before that term. A leader that a learner refuses resigns, as it would

@@ -107,6 +107,6 @@ or a value that it does not know. We did not make settings of the children's sha
 
 `translate`, and a piece of a `LIKE` pattern with a `_` in it, can still take the product of two lengths. That holds one thread, not the collector, and cannot be cancelled.
 
-Flushed memtables that readers still hold, the plans of views, parsing, Lucene's buffers, and Raft's log cache are in the slack. [They have since been bounded](bug-32-memory-charged-to-nothing.md), each on its own.
+Flushed memtables that readers still hold, the plans of views, parsing, Lucene's buffers, and Raft's log cache are in the slack. [They have since been bounded](bugs/32-memory-charged-to-nothing.md), each on its own.
 An answer that came from a view, of up to 8 MB, counts against its session's limit while a cursor holds it, but not against the pool.
 A divided join does not drop its pages when its reader is idle; it only runs on into the file.

@@ -41,7 +41,7 @@ Later still it was cut into [sets of three](replica-sets.md).
 
 ## When a copy may start empty
 
-A copy of a group that has ever had a leader starts empty only if a peer leads, or [at least half the voters report intact copies](bug-08a-two-lost-disks.md). That one rule covers
+A copy of a group that has ever had a leader starts empty only if a peer leads, or [at least half the voters report intact copies](bugs/08a-two-lost-disks.md). That one rule covers
 a wiped disk, a damaged copy and a new node, for data and metadata alike. An only copy that is lost or damaged leaves
 its index red, with the reason in the health's `problems`, until its files come back or an operator accepts the loss.
 With the rule taken out, `RecoveryTest` finds a damaged only copy replaced by an empty one, and no problem reported.
@@ -87,7 +87,7 @@ again killed nodes in the middle of moves. It ended right at 151,000, with no re
 
 ## Known limits
 
-- A copy that keeps failing on a node that is up is moved only if [the whole disk takes no write](bug-50-admitted-limits.md). Otherwise drain the node.
+- A copy that keeps failing on a node that is up is moved only if [the whole disk takes no write](bugs/50-admitted-limits.md). Otherwise drain the node.
 - The time that a node has been away starts again when the metadata's leader changes.
 
 ## Hand-overs at bad moments

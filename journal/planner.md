@@ -54,7 +54,7 @@ shard. So every subquery must become a join, whatever it holds.
   that no outer row asks for.
 - A subtree that is used twice is planned twice, so that filters and keys can enter each copy. Three things may differ
   between runs at one cut: which ties a LIMIT keeps, a sum of doubles, and which of equal values such as 0 and -0 stands for
-  the rest. Those are run once (`Plan.Shared`). [At first they were not always](bug-09-copies-that-disagree.md).
+  the rest. Those are run once (`Plan.Shared`). [At first they were not always](bugs/09-copies-that-disagree.md).
 
 ### What was wrong at first
 
@@ -91,7 +91,7 @@ subquery twelve deep, every level correlated with the outermost row.
 
 - An expression may be evaluated on a row that PostgreSQL would have skipped, and fail there. Divisions, casts from text
   and a few functions are kept behind their guards (`Terms.isFragile`). Overflow mostly is not, and
-  [a few other cases are left](bug-14-guarded-subqueries.md). The outcome is an error, never other rows.
+  [a few other cases are left](bugs/14-guarded-subqueries.md). The outcome is an error, never other rows.
 - A bound on a join key is copied to the other side only across inner joins. Elsewhere the keys that the engine pushes
   must do that work.
 - Joins keep the written order, except to avoid a cross product. The planner knows no sizes.

@@ -158,7 +158,7 @@ For about a minute, a small cluster shared the cores of seeds 16 and 22, and ano
 | seed | arguments | result |
 | --- | --- | --- |
 | 700 | as on fda76153 | ok. Beside `flaky-disk` the oldest cut was 2.1 s, where it had been 8.1 s |
-| 801 | as seed 701 | **O3**: just after `metadata-loss`, the given-up nodes [acknowledged a deletion](bug-new-given-up-metadata-voters.md). It was undone, and that index stayed red, which ended the run before `thin:1` and `power-all`. **P4**: 2.0 s, from two seconds on cold nodes and one just after the drain |
+| 801 | as seed 701 | **O3**: just after `metadata-loss`, the given-up nodes [acknowledged a deletion](bugs/given-up-metadata-voters.md). It was undone, and that index stayed red, which ended the run before `thin:1` and `power-all`. **P4**: 2.0 s, from two seconds on cold nodes and one just after the drain |
 | 802 | as seed 702, with `--beside tools,schema` | **P9**: of 572 bulks a second 28 were served, and the capacity had been 143. The rest were refused, with a p99 of 2.0 s. No cause was found |
 | 808, 809 | `--faults write-flood --seconds 13 --load .25 --beside tools,schema`, as controls. Seed 808 ran on fda76153, and is not in the counts | ok: 59 and 85 a second were served. They measured capacities of 31 and 59, and so offered under half as much. They show no regression, and do not explain seed 802 |
 | 810 | `--nodes 5 --faults power-all,lost-shard --seconds 10 --load .15 --beside schema` | ok |
@@ -178,8 +178,8 @@ All had `--opts='-Dcutline.cores=2 -XX:TieredStopAtLevel=1'`, but seed 43 had th
 | --- | --- | --- |
 | 16 | as at f5f98ea | ok. The oldest cut was 2.6 s |
 | 42 | as at f5f98ea | ok. Mixed bulks were served at the full rate. Nearly all single writes were served, so that flood was not beyond capacity |
-| 43 | as at f5f98ea | **P6**: 66 of 302 joins had no answer in 10 s, at 40% of capacity. None ended in the 10 s before the kill. One replay of that join had taken 11 s of the warm-up's 20. It is [bug 44](bug-44-cold-nodes.md), and no cause was shown |
-| 700 | `--faults full-disks,woken,needless-override,metadata-loss,hung-disk@leader,slow-disk:1200@assembler,full-disk,loss:30@leader,flaky-disk,thin,power-all-lagging --seconds 10 --load .25 --beside schema` | **P6**: a cut of 8.1 s beside `flaky-disk`, as that node's leaders [failed in turn](bug-new-passing-disk-errors.md). The first form of `passing_disk_errors_age_cuts.py` gave 5.2 and 5.6 s, and 0.4 s without errors |
+| 43 | as at f5f98ea | **P6**: 66 of 302 joins had no answer in 10 s, at 40% of capacity. None ended in the 10 s before the kill. One replay of that join had taken 11 s of the warm-up's 20. It is [bug 44](bugs/44-cold-nodes.md), and no cause was shown |
+| 700 | `--faults full-disks,woken,needless-override,metadata-loss,hung-disk@leader,slow-disk:1200@assembler,full-disk,loss:30@leader,flaky-disk,thin,power-all-lagging --seconds 10 --load .25 --beside schema` | **P6**: a cut of 8.1 s beside `flaky-disk`, as that node's leaders [failed in turn](bugs/passing-disk-errors.md). The first form of `passing_disk_errors_age_cuts.py` gave 5.2 and 5.6 s, and 0.4 s without errors |
 | 701 | `--nodes 5 --faults struck-drain:1,loss:30@assembler,hung-disk@assembler,full-disks:3,woken,metadata-loss,thin:1,power-all --seconds 10 --load .15 --beside schema` | ok. Well again 52 s after the full disks |
 | 702 | `--faults heavy-query,stalled-clients,write-flood,query-flood,sigterm@assembler,partition,kill@assembler --seconds 13 --load .25 --beside tools` | ok. The floods were served at 97% and about 80% of capacity |
 | 703 | `--faults stale-wiped-down,two-down,lost-shard,corrupt,replicas,snapshot:1,power-all-old --seconds 8 --load .12`, on four cores | ok |
@@ -247,9 +247,9 @@ The three scripts' bugs were fixed afterwards. These runs do not test those fixe
 
 | case | result |
 | --- | --- |
-| `cursors_on_a_view_end_node.py` | [A later fix had brought bug 28 back](bug-28-idle-cursors.md). That is mended, and it says `ok` |
-| `wide_texts_hold_up_other_writes.py` | [Bug 27 was not wholly fixed](bug-27-ordinary-writes-end-nodes.md). That is mended, and it says `ok` |
-| `timeout_does_not_stop_like.py` | [The script counted the JVM's compilers](bug-25-expressions-cannot-be-stopped.md). Corrected, it says `ok` |
+| `cursors_on_a_view_end_node.py` | [A later fix had brought bug 28 back](bugs/28-idle-cursors.md). That is mended, and it says `ok` |
+| `wide_texts_hold_up_other_writes.py` | [Bug 27 was not wholly fixed](bugs/27-ordinary-writes-end-nodes.md). That is mended, and it says `ok` |
+| `timeout_does_not_stop_like.py` | [The script counted the JVM's compilers](bugs/25-expressions-cannot-be-stopped.md). Corrected, it says `ok` |
 | `slow_relay_is_never_avoided_by_writes.py`, `dead_relay_in_far_zone_is_never_replaced.py` | Their large clusters could not be staged on three cores, so they have no verdict |
 
 On 63dbd389 it ran the 63 fixed cases of bugs 1 to 5, 8c, 9 to 14, 22, 23, 25 to 27, 29, 33 to 40, 47 and 48, and all said `ok`.
@@ -296,8 +296,8 @@ The runs marked ‡, here and below, were made by the authors of the fixes that 
 | 406 | d72a2e6 | `--nodes 4 --faults forgotten:1 --load .05`, in a form that restarted a second node during the rebuilding | **O6**: the absent node could not be forgotten. Groups that were on both waited for it, as P7 demands, so the fault asked for what is not promised. It now pauses that node, and cuts its power afterwards |
 | 406 | 95c7ee4 | the same, in the present form | ok |
 | 408 | 95c7ee4 | `--faults kill@assembler,cold@assembler --seconds 8 --load .2 --beside schema` | ok, but bug 44 shows only by chance |
-| 22 ‡ | about bef275f7 | as at f5f98ea, on five cores | **P4**: 1.7 s, on the idle index. The four losses of packets gave cuts of 2.2 to 2.9 s. On starved cores, a cut in `lossy_node_stalls_cuts.py` [still aged 5.5 s](bug-42-lossy-node.md) |
-| 42 ‡ | about a10b66ae | as at f5f98ea, on seven cores, with the flood of one-document bulks sent by `single_writes.py` | ok. With that client the latter flood also passed before the fix, so this [does not show the fix](bug-43-floods-of-writes.md#floods-of-single-writes) |
+| 22 ‡ | about bef275f7 | as at f5f98ea, on five cores | **P4**: 1.7 s, on the idle index. The four losses of packets gave cuts of 2.2 to 2.9 s. On starved cores, a cut in `lossy_node_stalls_cuts.py` [still aged 5.5 s](bugs/42-lossy-node.md) |
+| 42 ‡ | about a10b66ae | as at f5f98ea, on seven cores, with the flood of one-document bulks sent by `single_writes.py` | ok. With that client the latter flood also passed before the fix, so this [does not show the fix](bugs/43-floods-of-writes.md#floods-of-single-writes) |
 | 43 ‡ | 86820f11 | as at f5f98ea, on six cores | ok. The slowest join took 2.1 s, but bug 44 shows only by chance |
 | 501 | bb1874ee | `--faults loss:30@leader,link@assembler,power-all-old,kill@assembler,slow:1100@leader,stale-wiped-down,power-all-lagging --seconds 10 --load .25 --beside schema` | **O3**: an index that was made 4 s after the old disk was copied had lost two replicas, and stayed red, as in seed 301. No other index did. That ended the run before its last fault. The oldest cut beside a fault of one node was 2.8 s, and the p99 while healthy 0.6 s |
 | 502 | bb1874ee | the same, with that last fault alone | **P4**: 1.9 s, in about 200 answers. The old cuts came within one second, just after the cluster was well again, as one node gave up several leads |
@@ -314,9 +314,9 @@ Each with `--cache both --beside transactions,schema`, though that was not noted
 | 305 | 759474b | `--faults kill,heavy-loss,hung-disk,broken-link,kill-all-lose-disk --write-rate 1000 --join-rate 10 --replay-seconds 15` | no violation, timed. Writes stalled for at most 2.0 s, and the oldest cut was 3.2 s |
 | 902 | bcb5404 | `--nodes 18 --heap 512m -Dcutline.cores=2 --faults kill@relay,slow:600@relay,cut-off-relay,pause@assembler --replay-seconds 15`, on 32 quiet cores | no violation, timed. Writes stalled for at most 1.9 s, and the oldest cut was 4.5 s |
 | 407 | 95c7ee4 | `--faults kill,hung-disk@leader,partition,full-disk,kill-all-lose-disk --write-rate 1000 --join-rate 10 --replay-seconds 10`, on four cores | no violation, timed. Writes stalled for at most 2.0 s, and the oldest cut was 3.5 s |
-| 512 ‡ | about bef275f7 | `--nodes 6`, with 1,000 writes and 10 joins a second on five cores, as a stand-in for six machines. Without `clock-step` | **P4**: up to 1.6 s. **P6**: a cut of 8.3 s and three failed queries beside [a broken link](bug-new-silent-link.md). After the fix (8a331e99) only that fault was dealt again: no violation, and 3.0 s. Heavy loss gave 3.0 and 2.8 s |
+| 512 ‡ | about bef275f7 | `--nodes 6`, with 1,000 writes and 10 joins a second on five cores, as a stand-in for six machines. Without `clock-step` | **P4**: up to 1.6 s. **P6**: a cut of 8.3 s and three failed queries beside [a broken link](bugs/silent-link.md). After the fix (8a331e99) only that fault was dealt again: no violation, and 3.0 s. Heavy loss gave 3.0 and 2.8 s |
 | 230 ‡ | before c12d309c | its four faults, on seven cores | **P9**: a flood of writes was served at 61% of capacity. A flood of queries on cold nodes had a p99 of 10 s, and 7 of 774 had no answer. A large query beside stalled clients took 2.5 times as long, while the host took nearly half of the cores' time |
-| 230 ‡ | about c12d309c | `--faults write-flood`, on seven cores | **P9**: [67% of capacity](bug-43-floods-of-writes.md#the-rate-of-seed-230), where 70% is asked for |
+| 230 ‡ | about c12d309c | `--faults write-flood`, on seven cores | **P9**: [67% of capacity](bugs/43-floods-of-writes.md#the-rate-of-seed-230), where 70% is asked for |
 | 700 ‡ | 86820f11 | `-Dcutline.projections=random --replay-seconds 15`, and the first twenty faults but `clock-step`, on six cores | no violation. It was not run before the fixes of bug 59 |
 
 ## What runs at f5f98ea showed
@@ -376,8 +376,8 @@ The [journal](fault-check.md) has what is known of the cause of each violation, 
 What is open:
 
 - **Promise 6, under heavy loss.** On six machines at full load, with 40% of one node's packets lost, a cut aged 5.5 s, where 5 are allowed (seed 512). No query failed. That node's
-  groups got new leaders only after 5.8 s. Such a node now [loses its leads sooner](bug-42-lossy-node.md), and six nodes on one machine, at a twentieth of the writes, had 3.0 s. The run on six machines has not been repeated. The same fault kept the promise with seeds 210 and 412.
-- **Promise 9, in a flood of writes.** It was broken once in those five runs (seed 230 on 00d821c), and [still misses that rate](bug-43-floods-of-writes.md). They served 273 to 310 bulks/s,
+  groups got new leaders only after 5.8 s. Such a node now [loses its leads sooner](bugs/42-lossy-node.md), and six nodes on one machine, at a twentieth of the writes, had 3.0 s. The run on six machines has not been repeated. The same fault kept the promise with seeds 210 and 412.
+- **Promise 9, in a flood of writes.** It was broken once in those five runs (seed 230 on 00d821c), and [still misses that rate](bugs/43-floods-of-writes.md). They served 273 to 310 bulks/s,
   which was 61 to 93% of the capacity that each had measured, against a limit of 70%.
 - **Promise 6, on cold nodes that are short of CPU,** was broken by refusals with seeds 223 and 302. Since 95317f8 each has passed twice of twice, which is little evidence.
 - A node with a heap of 1 GB has [run out of memory](memory-pool.md) under the fuzzer's hungry statements, though in none of these runs.

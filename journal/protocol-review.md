@@ -43,7 +43,7 @@ the ledger held when it was asked, writes are gone, whatever the clocks did. The
 start of its next epoch, so the verdict outlasts the assembler, and queries fail with the command to run.
 
 This is a net with a hole: it misses a loss of writes that no cut had held. It also missed one that new writes covered before the first
-answer, [until the ledger named entries](bug-10-lost-numbers-used-again.md). Health stays green. A false verdict would need an operator, so it matters that the cut simulation, where a
+answer, [until the ledger named entries](bugs/10-lost-numbers-used-again.md). Health stays green. A false verdict would need an operator, so it matters that the cut simulation, where a
 verdict shows as a stuck index, gave none in 5,000 seeds.
 
 ## A second look
@@ -86,7 +86,7 @@ Key filters, spilling, divided joins, projections, packed documents and shared r
 and hangs, and reading found none. `StrainedTest` forces the first three on the small tables of the comparison with
 PostgreSQL, and checks that they were reached. Its first run found a divided join that failed with an index out of bounds.
 That was gone after 6695ab8, which had landed meanwhile and keeps a share's reports apart from the whole query's; I did
-not trace it ([that was done later](bug-50-divided-join.md)). Then 9,000 random joins (3,000 on three new seeds, under three settings) and the 347 handwritten cases under
+not trace it ([that was done later](bugs/50-divided-join.md)). Then 9,000 random joins (3,000 on three new seeds, under three settings) and the 347 handwritten cases under
 each setting gave PostgreSQL's answers. Nothing is written during those queries, and no node fails.
 
 ## A third look
@@ -160,9 +160,9 @@ Still open from this reading:
 
 - A sole seed with a disk from its time alone, started while every other node is down, has exactly the inputs of a one-node
   cluster's restart. No protocol can tell them apart, so what it acknowledges then is lost. (One with an empty disk used to found a
-  second cluster. [Founding is now the operator's act](forming-a-cluster.md#founding-is-the-operators-act).) [A sole seed now admits nobody](bug-04-sole-seed.md), and one that grew earlier starts only with more seeds.
+  second cluster. [Founding is now the operator's act](forming-a-cluster.md#founding-is-the-operators-act).) [A sole seed now admits nobody](bugs/04-sole-seed.md), and one that grew earlier starts only with more seeds.
   Finding 15 was run with the others down. With the others running but cut off from the seed, it was not.
-- Two accepted losses of metadata, of which the second is on a copy that missed the first, skipped to the same terms and cut ids. [That is fixed](bug-15a-two-losses-of-metadata.md).
+- Two accepted losses of metadata, of which the second is on a copy that missed the first, skipped to the same terms and cut ids. [That is fixed](bugs/15a-two-losses-of-metadata.md).
 
 ## Attacks that failed
 

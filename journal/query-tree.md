@@ -68,7 +68,7 @@ against 24, while the whole cluster sent 71 against 98. Under the faults no quer
 **This is far from 300 joins a second under 100 ms.** The most that was tried warm was 120, at a p99 of 327 ms, and the highest rate was not
 searched for. Cold, the cluster fell behind at 40 and at 120 a second, with flat and tree mixed. Then 37 queries failed, since three or four
 neighbours on the ring were too busy to answer pings, while the median node had CPU to spare. A group whose copies are all slow is hedged to all
-three, which probably keeps them slow. That is not fixed, but [late replies no longer fail a query](bug-50-overloaded-replicas.md).
+three, which probably keeps them slow. That is not fixed, but [late replies no longer fail a query](bugs/50-overloaded-replicas.md).
 
 **Wrong guess: in an overloaded cluster no node is silent.** The single flat coordinator filled its own link. Every worker then
 seemed silent, leaving a silent node is free of the budget, and each hedge was one more copy of the keys on that link: its counter

@@ -40,13 +40,13 @@ leader is dropped alike on every copy. The buffer is 258 KB.
 ## Files
 Ratis syncs the contents of its files but not their names, so we sync the folder whenever the set of log files has changed,
 before the entries in a new file are acknowledged. Every file is checked before Ratis opens it. A flaw in the last file is
-cut off as a torn tail, unless [it lies among committed entries](bug-05-flaw-in-the-last-log-file.md). That, and a flaw elsewhere, is corruption.
+cut off as a torn tail, unless [it lies among committed entries](bugs/05-flaw-in-the-last-log-file.md). That, and a flaw elsewhere, is corruption.
 Ratis's two small files have no checksum. We remake the voters from a checked file of our own. A vote that does not parse is
-[made afresh](bug-01-full-disks.md), and the doubtful-copy rule covers its loss.
+[made afresh](bugs/01-full-disks.md), and the doubtful-copy rule covers its loss.
 
 Ratis's shutdown can spin if the state machine throws during it, and after a failed sync it leaves all but the last entry
 of the batch waiting. So the machine's errors never reach Ratis, and we do not wait on an append once the copy has failed.
-It also spins if a read of the log fails, and waits too little for its writer, so [we end both threads ourselves](bug-new-disk-error-wedges-replica.md).
+It also spins if a read of the log fails, and waits too little for its writer, so [we end both threads ourselves](bugs/disk-error-wedges-replica.md).
 
 Ratis also closes itself when a voter on its way out is due to stand, and our next upkeep starts it again. A request for a report
 that came in between found the log closed, and that failed the whole replica. A node would reopen it, but `HalfChangedTest` has nothing that does,

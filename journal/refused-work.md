@@ -1,33 +1,33 @@
 # The refused work
 
-The work that followed f5f98ea did not pass CI, for [one test](bug-51-test-of-the-metadata-blob.md). Its own commits were not kept, so it is one commit, 2b570f3, and can be taken up from there. It is mostly features and speed work, some 25,000 lines, and
+The work that followed f5f98ea did not pass CI, for [one test](bugs/51-test-of-the-metadata-blob.md). Its own commits were not kept, so it is one commit, 2b570f3, and can be taken up from there. It is mostly features and speed work, some 25,000 lines, and
 those stay out. But its journal also records bugs that f5f98ea has. This is what became of each. Bugs in its own features (splits, aliases, roles, keys as numbers, upgrades, new joins) are not listed.
 
 ## Brought over
 
 | bug | |
 | --- | --- |
-| A former voter could become a second leader | [fixed](bug-new-former-voter-elected.md) |
-| `'text' \|\| x::regclass` gave a number | [fixed](bug-new-object-names-in-text.md) |
-| Many `GET`s of a wide document ended nodes | [fixed](bug-new-reads-of-a-wide-document.md) |
-| A client that read steadily lost its reply | [fixed](bug-new-steady-reader-dropped.md) |
-| A new index held up every cut (seeds 708 and 710) | [fixed](bug-new-new-index-holds-up-cuts.md) |
-| The search for the metadata's leader came back to the silent one | [fixed](bug-new-silent-metadata-leader.md) |
+| A former voter could become a second leader | [fixed](bugs/former-voter-elected.md) |
+| `'text' \|\| x::regclass` gave a number | [fixed](bugs/object-names-in-text.md) |
+| Many `GET`s of a wide document ended nodes | [fixed](bugs/reads-of-a-wide-document.md) |
+| A client that read steadily lost its reply | [fixed](bugs/steady-reader-dropped.md) |
+| A new index held up every cut (seeds 708 and 710) | [fixed](bugs/new-index-holds-up-cuts.md) |
+| The search for the metadata's leader came back to the silent one | [fixed](bugs/silent-metadata-leader.md) |
 | The fault check chose ports that outgoing connections may take (seed 406) | It now asks Linux for that range. `PortsTest` tests the new choice, so it could not be run on the old |
 
-The refused work had no fix for [bug 57](bug-57-way-round-forgotten.md), which got a new one.
+The refused work had no fix for [bug 57](bugs/57-way-round-forgotten.md), which got a new one.
 
 ## Fixed in another way
 
 | bug | |
 | --- | --- |
-| `accept-data-loss` emptied intact groups just after a restart | [bug 3](bug-03-override-deletes-intact-replicas.md) |
-| Wide texts for many groups at once ended all nodes | [bug 22](bug-22-wide-documents-end-every-start.md) |
-| Compiled regular expressions filled the heap | [bug 24](bug-24-regex-memory.md) |
-| `LIKE`, `translate` and the folding of constants could not be stopped | [bugs 25](bug-25-expressions-cannot-be-stopped.md) and [26](bug-26-planning-cannot-be-stopped.md) |
-| Raft's caches were not counted | [bug 27](bug-27-ordinary-writes-end-nodes.md) |
-| Packet loss at one node aged cuts beyond 5 s. Counting two stalls as lag worked, but followers then took the lead from sound nodes that were busy | [bug 42](bug-42-lossy-node.md) |
-| A report failed a replica while Ratis closed itself | [bug 52](bug-52-report-while-ratis-closes.md) |
+| `accept-data-loss` emptied intact groups just after a restart | [bug 3](bugs/03-override-deletes-intact-replicas.md) |
+| Wide texts for many groups at once ended all nodes | [bug 22](bugs/22-wide-documents-end-every-start.md) |
+| Compiled regular expressions filled the heap | [bug 24](bugs/24-regex-memory.md) |
+| `LIKE`, `translate` and the folding of constants could not be stopped | [bugs 25](bugs/25-expressions-cannot-be-stopped.md) and [26](bugs/26-planning-cannot-be-stopped.md) |
+| Raft's caches were not counted | [bug 27](bugs/27-ordinary-writes-end-nodes.md) |
+| Packet loss at one node aged cuts beyond 5 s. Counting two stalls as lag worked, but followers then took the lead from sound nodes that were busy | [bug 42](bugs/42-lossy-node.md) |
+| A report failed a replica while Ratis closed itself | [bug 52](bugs/52-report-while-ratis-closes.md) |
 
 A statement's uncharged literals, and a view's answer that a cursor holds, belong to bugs 29 and 28.
 

@@ -77,9 +77,9 @@ Roles were written beside three fixes for users, and git joined them without a c
 
 | rule | what roles lacked | now |
 | --- | --- | --- |
-| [A change is judged when it is applied](bug-17-held-requests.md) | `ChangeAccess` named no author, and an author's roles did not count | It has one, with its roles' rights. The two older commands replay through it |
-| [No node goes by old users](bug-18-users-on-a-cut-off-node.md) | `REVOKE` was acknowledged at once, and a node that learned users from its peers kept its old roles | `Directory` waits, for REST and SQL alike, and roles travel with users |
+| [A change is judged when it is applied](bugs/17-held-requests.md) | `ChangeAccess` named no author, and an author's roles did not count | It has one, with its roles' rights. The two older commands replay through it |
+| [No node goes by old users](bugs/18-users-on-a-cut-off-node.md) | `REVOKE` was acknowledged at once, and a node that learned users from its peers kept its old roles | `Directory` waits, for REST and SQL alike, and roles travel with users |
 | A request is judged again after its body | The second judgement would have dropped the audit trail, and refused `/_ready` | Both go through `Trail` |
 
 2b570f3 also charged a bulk for the copies of its documents. That was left out: it halves the largest bulk that a node takes, to 50 MB with a heap of 1 GB, and the
-[admission of floods](bug-43-floods-of-writes.md) was tuned without it. The copies lie in the heap's allowance outside the pool.
+[admission of floods](bugs/43-floods-of-writes.md) was tuned without it. The copies lie in the heap's allowance outside the pool.

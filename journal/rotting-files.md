@@ -21,7 +21,7 @@ how long damage goes unseen, and says nothing of what is served meanwhile.
 `CheckedInput` takes the blocks' checksums when a file is opened, and then verifies Lucene's, which vouches for them. A read copies a
 block of 512 bytes, checks the copy, and serves from it, so no byte can change between the check and its use. A mismatch fails that
 read, which another copy then serves, and within a second fails the shard, which is rebuilt. The checksums take 0.8% of the files'
-size, which for files over 1 MB is [outside the heap](bug-32-memory-charged-to-nothing.md).
+size, which for files over 1 MB is [outside the heap](bugs/32-memory-charged-to-nothing.md).
 
 ## Not covered
 

@@ -109,4 +109,4 @@ judgement, and they are the first thing to take out if a fair comparison finds t
 
 - One coordinator asked every node. Large clusters now have [a tree](query-tree.md).
 - A node that has just restarted scans its own cold copies for its own clients: only others put it on trial.
-- A request that is lost on a live node while the hedge budget is empty waited for its 15 s timeout. [It now goes to an idle replica](bug-50-lost-request.md).
+- A request that is lost on a live node while the hedge budget is empty waited for its 15 s timeout. [It now goes to an idle replica](bugs/50-lost-request.md).

@@ -1,6 +1,6 @@
 # A second clock
 
-**How it showed.** A hypervisor may stop all of a paused guest's clocks ([bug 15b](bug-15b-suspended-machine.md)). We staged that for one node of three, with requests waiting in its sockets (`repro/stopped_clocks_hide_writes.py`).
+**How it showed.** A hypervisor may stop all of a paused guest's clocks ([bug 15b](bugs/15b-suspended-machine.md)). We staged that for one node of three, with requests waiting in its sockets (`repro/stopped_clocks_hide_writes.py`).
 On waking, 8 of 8 queries lacked a write that was older than their `age_ms`. After an `accept-data-loss` had waited out its lease, its only replica acknowledged 8 of 8 writes, which were lost. Now none does either.
 
 **Options.** Asking a quorum, or the assembler, before each query would stop queries in every failover. The wall clock alone may stop too. But any one peer will do, if it was heard before the stop and is asked after the query began.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A subquery becomes a join, which computes it for more rows than reach it. [Many rounds of guards](bug-14-guarded-subqueries.md) left eleven statements of `repro/subqueries_past_their_guards.py` failing where PostgreSQL gives rows.
+A subquery becomes a join, which computes it for more rows than reach it. [Many rounds of guards](bugs/14-guarded-subqueries.md) left eleven statements of `repro/subqueries_past_their_guards.py` failing where PostgreSQL gives rows.
 The last round had to be undone: to guard against overflow made products of ordinary joins. Every guard is paid for by the statements that would not have failed.
 
 ## The options
@@ -23,7 +23,7 @@ Both plans come from the ordinary `Unnester`: over one empty row, with the outer
 
 ## What it must keep
 
-- **Uses must agree** ([bug 9](bug-09-copies-that-disagree.md)). A `WITH` query that may differ from run to run is *held*: computed when first read, and again only for other outer values. A subquery that holds such rows for its own outer values cannot
+- **Uses must agree** ([bug 9](bugs/09-copies-that-disagree.md)). A `WITH` query that may differ from run to run is *held*: computed when first read, and again only for other outer values. A subquery that holds such rows for its own outer values cannot
   be run for many rows at once. We first meant to find these in the finished tree. But `EXISTS` strips projections and limits, and would have reached below the held node. So the binder wraps them before anything reads them.
 - **No row twice.** A statement whose subqueries can fail holds back 16 MB. To hold back everything would make an endless or enormous answer fail where it works. To subtract the rows already sent is unsound for a `LIMIT` or a sum of doubles.
 - **A real error must come soon.** The second run brings every outer row to the coordinator, which over billions would take hours. So an `IN` or `EXISTS` that cannot fail stays a join and sends its keys, and the run gives up after the work of 5 million rows.

@@ -39,13 +39,13 @@ peer's did. A ping that is still out counts with its age, so delay, loss, stutte
 - **It finds the same.** The node is at fault. In each group that it leads, the metadata's too, a follower whose log is the best stands at once,
   with the message that a leader would send its heir (`Takeover`). The sick node has no part in that, so its delay does not slow it.
 
-A node that loses packets seldom lags for two peers at once, and has [a rule of its own](bug-42-lossy-node.md).
+A node that loses packets seldom lags for two peers at once, and has [a rule of its own](bugs/42-lossy-node.md).
 
 The test is relative, so a cluster that is overloaded or spread over distant sites replaces nobody. The balancing of leaders hands nothing to a node whose pings do not keep up
 with the third copy's, nor for 30 s to one that it or a fellow voter took a lead from. The relays' own pings and list of suspects are gone, as this does their job.
 
 **The hold is capped** at 200 ms plus five of the group's own round trips. A fixed cap would stop all cuts of busy indices where every link is long. The
-group's own round trip is something that its writes wait for anyway. The cap is above the 80 ms at which an assembler is replaced, so no delay falls between the two. It [rises where brackets stay wide](bug-46-distant-sites.md).
+group's own round trip is something that its writes wait for anyway. The cap is above the 80 ms at which an assembler is replaced, so no delay falls between the two. It [rises where brackets stay wide](bugs/46-distant-sites.md).
 
 ## A wrong guess: narrow links
 
@@ -100,7 +100,7 @@ The sweep of ten delays, 10 s at a leader and 10 s at the assembler, broke no pr
 
 - A group needs three voters for a takeover.
 - Raft's own messages take no detour. A follower that is cut off from its leader falls behind until the link heals, and health is yellow meanwhile.
-- Above 16 nodes, polls of the metadata [go round a broken link](bug-57-way-round-forgotten.md) only once the lease runs low, since a thousand nodes cannot all ping its leader.
+- Above 16 nodes, polls of the metadata [go round a broken link](bugs/57-way-round-forgotten.md) only once the lease runs low, since a thousand nodes cannot all ping its leader.
 - Pings cost a node up to 25 calls a second, twice that toward its fellow copies, and more while peers are slow. Among 1,000 simulated nodes the busiest went from 440 calls a second to 510. That has not been measured on real machines.
 
 ## A relay's return stopped cuts

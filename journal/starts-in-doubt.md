@@ -21,12 +21,12 @@ The cost: a node that crashes and moves needs an operator, and so does a whole c
 
 ## A sole seed
 
-On a folder of an earlier build it cannot know [whether its cluster grew](bug-04-sole-seed.md), and 20 of 20 writes were lost. It waits for `confirm-alone`. A flag would stay in a unit file, and vouch for the next old disk too.
+On a folder of an earlier build it cannot know [whether its cluster grew](bugs/04-sole-seed.md), and 20 of 20 writes were lost. It waits for `confirm-alone`. A flag would stay in a unit file, and vouch for the next old disk too.
 The folder's format cannot be the mark, since hearing of a newer roster rewrites that. So it is a file of its own.
 
 ## An unstarted group
 
-Old disks could make the metadata [forget that a group had started and moved](bug-new-forgotten-start.md), and it opened empty. The first plan was to ask each node whether it holds writes of that group.
+Old disks could make the metadata [forget that a group had started and moved](bugs/forgotten-start.md), and it opened empty. The first plan was to ask each node whether it holds writes of that group.
 That misses a group which was replaced, since the writes are then under another id. But any node with such writes has stored a state that the metadata lacks. So the leader only holds the start back until every listed node has called, and no new message is needed.
 Without that, 25 of 5,000 seeds fail.
 

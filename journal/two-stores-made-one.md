@@ -20,5 +20,5 @@ budget, and gives up as soon as it finds the chain broken. This was tested on a 
 **An unknown codec or format was taken for damage,** and damage makes a node delete its replica. A newer Lucene would have found every replica damaged. The commit's
 checksum is read first. If it holds, the replica stays closed and untouched, and says why.
 
-**Its hash was seeded through `tests.seed`,** a hook for Lucene's own tests, so that nobody could work out [values that lie side by side](bug-20-colliding-values.md) in its tables. `Crowding` looks for those
+**Its hash was seeded through `tests.seed`,** a hook for Lucene's own tests, so that nobody could work out [values that lie side by side](bugs/20-colliding-values.md) in its tables. `Crowding` looks for those
 instead, in a model of the table that holds its sample of one value in 64. That needs no secret of Lucene's. 40,000 such values made one segment before, and are split among several.

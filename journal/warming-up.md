@@ -32,7 +32,7 @@ That builds the projections too. Before, it replayed only what a seed had run in
 | `rides`, after | 20 | **93**, 60, 103, 74 |
 
 **The target is met, by keeping clients out for longer**, writers too. A quiet cluster replays little, and waits 3 s at most. We kept the constants, since made-up ones would match no rows and leave the loops cold. They
-lie beside the documents, no user can read them, and `cutline.keep_recent_queries` limits or forbids it. The file is deleted during the replay, so that a query which ends the process cannot do so at each start. [That was not enough](bug-23-warm-up-repeats-harm.md).
+lie beside the documents, no user can read them, and `cutline.keep_recent_queries` limits or forbids it. The file is deleted during the replay, so that a query which ends the process cannot do so at each start. [That was not enough](bugs/23-warm-up-repeats-harm.md).
 
 In a rolling restart, one node every 25 s, p99 was 48 to 102 ms in each 10 s, against 47 to 61 before it, **but for one of 794**. Our script did not wait for green. The second node stopped 19 s after the first had started, and writes then stalled for
 14 s, we suppose because the first had not caught up. Three more runs of that script, two of them on the old code, had stalls of 5 to 8 s. So those runs do not show "within twice throughout".

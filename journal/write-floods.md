@@ -9,7 +9,7 @@ second. Offered 400,000, they acknowledged 15,500 a second within 2 s and refuse
 ## Where to refuse
 
 A leader's refusal comes too late: the bulk has been parsed, and its other parts are applied. So the node that takes a bulk decides, by the index of its first
-item, before it parses the rest. ([That was not enough](bug-43-floods-of-writes.md), and every index now has a say.) The whole request gets 429. The memory pool still bounds what leaders and bodies hold, but no longer sets the wait.
+item, before it parses the rest. ([That was not enough](bugs/43-floods-of-writes.md), and every index now has a say.) The whole request gets 429. The memory pool still bounds what leaders and bodies hold, but no longer sets the wait.
 
 | option | why not, or why |
 | --- | --- |
@@ -18,7 +18,7 @@ item, before it parses the rest. ([That was not enough](bug-43-floods-of-writes.
 | **no more under way to a group than it answered in the last 700 ms** | Chosen. By Little's law that is the wait, on any hardware. |
 
 Only the last was built, as `WriteWindow`. It applies once writes have queued for 250 ms, so a burst on an idle node is taken whole. It never applies below 16 bulks, nor begins below 2 MB,
-and single writes have [a rule of their own](bug-43-floods-of-writes.md). A group that has stopped answering is left out, so that its fault gets no other group's writes refused.
+and single writes have [a rule of their own](bugs/43-floods-of-writes.md). A group that has stopped answering is left out, so that its fault gets no other group's writes refused.
 
 With the first version, the same flood had **153,600 writes a second acknowledged within 2 s**, with no takeover and no pause over 70 ms, and all was well 5 s later
 (one run each; answers not checked). The generator could not send a fifth of its bulks. **Joins suffered:** of 100 a second, a quarter were refused and p99 was 8.8 s,

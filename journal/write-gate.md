@@ -3,7 +3,7 @@
 ## The problem
 
 Eleven mechanisms could hold up or refuse a write, and thirteen bounds on memory lay outside the pool. Two faults were blamed on that:
-a long flood was served at two thirds of the measured rate, and [one large document stalled its group](bug-new-one-large-document-stalls-its-group.md) for 11 s.
+a long flood was served at two thirds of the measured rate, and [one large document stalled its group](bugs/one-large-document-stalls-its-group.md) for 11 s.
 The plan was to price a write once, before it is logged, and to delete the rest. **We built the gate, and could delete none of the others.**
 
 ## The gate

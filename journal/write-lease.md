@@ -12,7 +12,7 @@ At ba9da66c a group with its majority served documents for ever without the meta
 | `deleted_user_keeps_rights_on_cut_off_node.py unacknowledged` | the user read and wrote with no time limit |
 
 Each had an entry here that ended in "the node cannot tell this from the others' death, so it must go on". It may refuse instead. Three partial fences had grown round that argument:
-[forced deletions](bug-08c-forced-deletion.md), [loss notices](bug-new-loss-notices.md) and [name claims](bug-02-woken-predecessor.md). ba9da66c has their code.
+[forced deletions](bugs/08c-forced-deletion.md), [loss notices](bugs/loss-notices.md) and [name claims](bugs/02-woken-predecessor.md). ba9da66c has their code.
 
 ## The options
 
@@ -37,7 +37,7 @@ It is the grant that [queries already needed](deleting-an-index.md#the-lease), c
   The return of an absent node ends the freeze in the entry that lists it as up, so before it has any grant. The loss is then refused. The leader ends a freeze whose command has died after 93 s.
   A first entry that is applied late loses nothing, and a second finds groups that have acknowledged nothing since the wait.
 - **A deletion** ends when too few replicas are open for a quorum, as before, or when none that is open has a lease.
-- **A change to a user** is acknowledged when every process has heard or has no lease, or by the [quicker way](bug-18-users-on-a-cut-off-node.md) after 10.5 s. It needs no second entry, since it destroys nothing.
+- **A change to a user** is acknowledged when every process has heard or has no lease, or by the [quicker way](bugs/18-users-on-a-cut-off-node.md) after 10.5 s. It needs no second entry, since it destroys nothing.
   An open connection has no rights without the lease either.
 
 ## Holes in the first sketch
@@ -56,7 +56,7 @@ A crude patch, with a plain wait of 63 s, had passed the scripts. These were fou
 
 ## Users fail closed
 
-No lease helps when [the disks that knew of a deletion are gone](bug-new-metadata-loss-brings-back-user.md). No survivor can prove that it missed nothing, so the entry that records the loss suspends every user, and the administrator names those who return.
+No lease helps when [the disks that knew of a deletion are gone](bugs/metadata-loss-brings-back-user.md). No survivor can prove that it missed nothing, so the entry that records the loss suspends every user, and the administrator names those who return.
 Roles are suspended too. With users alone, a role whose `REVOKE` was lost would have given its old rights to whoever was made a member a month later.
 We thought of letting a new password end a suspension. But then nobody could put a user's rights right before letting the user in.
 

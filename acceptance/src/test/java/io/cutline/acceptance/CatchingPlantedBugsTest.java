@@ -19,7 +19,7 @@ class CatchingPlantedBugsTest {
 
     /**
      * Shows that the check catches six bugs. It is off outside CI because each takes a cluster and a whole check, whose
-     * time is not recorded. Set {@code CI=true} after a change to the check. See journal/bug-53-ci-checked-less.md.
+     * time is not recorded. Set {@code CI=true} after a change to the check. See journal/bugs/53-ci-checked-less.md.
      */
     @ParameterizedTest
     @EnabledIfEnvironmentVariable(named = "CI", matches = "true", disabledReason = "slow, so only in CI")
@@ -40,7 +40,7 @@ class CatchingPlantedBugsTest {
     /**
      * Shows that the check catches five more bugs. It is off because each needs a race that a run can miss, how often
      * was not measured, and CI must not fail by chance. Turn it on after a change to the check. See
-     * journal/bug-53-ci-checked-less.md.
+     * journal/bugs/53-ci-checked-less.md.
      */
     @ParameterizedTest
     @EnabledIfSystemProperty(named = "cutline.check.planted", matches = "true", disabledReason = "a run can miss these")

@@ -46,7 +46,7 @@ final class NodeCommand implements Callable<Integer> {
     /**
      * Lets a node that is its own only seed admit a second one, which saves a restart. That was not timed. It is off
      * because such a node cannot tell later that its disk is old, and would lose writes. It is only for {@code cutline
-     * cluster}, which gives each node all the others as seeds at every start. See journal/bug-04-sole-seed.md.
+     * cluster}, which gives each node all the others as seeds at every start. See journal/bugs/04-sole-seed.md.
      */
     @Option(names = "--seeds-kept-up", hidden = true)
     boolean seedsKeptUp;

@@ -19,7 +19,7 @@ public final class Refresh {
     public static boolean isAskedFor(Request request) {
         // Waiting gains a write that the next query sees, on any node. It is off because the reply then waits for a
         // new cut, whose usual cost was not measured. Ask for it where a query follows the write at once. See
-        // journal/bug-15c-refresh-gives-up-in-silence.md.
+        // journal/bugs/15c-refresh-gives-up-in-silence.md.
         String value = request.param("refresh").orElse("false");
         return switch (value) {
             case "", "true", "wait_for" -> true;

@@ -1,24 +1,0 @@
-# Cuts age while leads are handed back
-
-This is open.
-
-**How it shows.** Found by `repro/promise_check.py`, in seed 502: the p99 of `age_ms` was 1.9 s, all from one second in which a node that had returned got its leads back (promise 4).
-
-**Cause.** A cut needs every group at one instant. Nobody vouches for a group from its leader's vote until its heir is ready. The rounds of the 200 ms before are lost too, as they are asked too late, and the first good round takes
-some 400 ms more. So cuts age by about 0.7 s more than the election takes, and one of over 0.8 s breaks the promise.
-
-Three processes on two saturated cores were traced through five returns, with 30 hand-overs. Their elections took 0.25 to 0.6 s, and cuts aged 1.0 to 1.2 s. But five took 1.4 to 1.7 s, all in the first round after a return.
-In the logs of quicker ones, the time was spread over a dozen steps in Ratis, most of them at the heir, which was running that code for the first time beside its compiler. The longest was setting up as leader, at up to 250 ms.
-
-**What it is not.**
-
-- The hand-overs are not strung out. Those of one round began within 25 ms of each other, as [intended](fault-check.md).
-- The heir is not behind. It had at most one entry left to apply.
-- In the quicker ones it is not the disk, where a sync took under 4 ms. That was not measured beside the slow ones.
-
-**Test.** `HandOverTest` holds the cuts' own share under 0.8 s, and `expectedToFail…` shows the miss with an election of 1.3 s.
-
-**On one-core machines,** with leads going back only after 30 s, two rounds of hand-overs among [256](256-nodes.md) aged cuts to 1.8 and 1.4 s, from the usual 0.8. Their heirs had not restarted, so waiting for warmth is not enough there.
-
-**Leads, not tried.** A leader that has stepped down could still vouch for instants before its last confirmation began, which would save a round or two. An heir could vouch for instants before it led, if it had already applied all that it inherited. That would save about 0.3 s, too little for the slow elections, and it changes the proof that cuts are whole.
-Or leads could go back later, when the node is warm: no election of a second round took over 0.6 s. And by reading, a leader that leaves its group in a move hands over at once, not in the common round, which may have had a part in seed 22.

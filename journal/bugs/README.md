@@ -1,0 +1,185 @@
+# Bugs, by the rule that each broke
+
+Each entry says how a bug showed, its cause, the fix, its test and its cost. Those with numbers were found by a check of f5f98ea or while fixing its findings,
+and `repro/run_all` takes those numbers. The ones that are still open are among the [known issues](../../README.md#known-issues).
+
+Three entries look across many of them: [what deletes data](../what-deletes-data.md), [the refused work](../refused-work.md) and [what the fixes cost](../what-the-fixes-cost.md).
+
+## An acknowledged write is on two disks, and nothing deletes it on a guess
+
+Data is deleted only on positive evidence. A missing entry, a failed read or a silent node is no such evidence.
+
+- 1: [Full disks lost acknowledged writes](01-full-disks.md)
+- 3: [Accepting a loss deleted replicas that were still opening](03-override-deletes-intact-replicas.md)
+- 5: [One flipped byte dropped every later write](05-flaw-in-the-last-log-file.md). *Its rest is closed in [known-losses](../known-losses.md).*
+- 8b: [An accepted loss allowed writes to one disk for good](08b-one-disk-after-an-accepted-loss.md)
+- 8e: [A new log file under an old name was not synced into its folder](08e-unsynced-name.md)
+- [Metadata that had lost entries made nodes delete the only copies](forgotten-replicas.md)
+- [An empty group took the place of one whose start the metadata had forgotten](forgotten-start.md)
+- [A growing cluster forgot an index that had three replicas](metadata-on-one-disk.md)
+- [A node that missed one survey looked drained](paused-node-looks-drained.md)
+- [A leader's rotten file destroyed its follower's sound state](rotten-snapshot.md)
+- [One lost disk could lose writes while two voters became three](third-voter-unheard-of.md)
+
+## A replica that is in doubt has no voice
+
+A node may return with an old disk, an empty one or a twin. It votes and answers only once it has shown that it lacks nothing.
+
+- 2: [A replaced node that wakes voted beside its replacement](02-woken-predecessor.md)
+- 4: [A sole seed with an old disk acknowledged writes that were lost](04-sole-seed.md)
+- 8d: [`init` could found a second cluster](08d-second-cluster.md)
+- 35: [A refused twin left the real node unreachable](35-twin-steals-address.md)
+- [A former voter could become a second leader](former-voter-elected.md)
+- [A wiped replica was told by a snapshot that it was the only voter](snapshot-says-alone.md)
+- [A node that was paused answered without a field that had been added](woken-node-misses-field.md)
+
+## A loss is never silent
+
+What is known to be lost stops the index, and its numbers and names are not used again.
+
+- 8a: [Two lost disks were a silent loss](08a-two-lost-disks.md). *Continued in [known-losses](../known-losses.md).*
+- 10: [New writes hid a loss, and cached queries went on counting the lost rows](10-lost-numbers-used-again.md)
+- 11: [A field that the metadata forgot read as garbage when it was added again](11-forgotten-field.md)
+- 15a: [Two accepted losses of the metadata gave the same cut ids](15a-two-losses-of-metadata.md)
+- [`accept-metadata-loss` can bring back a deleted user](metadata-loss-brings-back-user.md)
+
+## A node that is cut off stops before anyone acts without it
+
+Every right is a lease, and every override waits that lease out.
+
+- 8c: [Cut-off nodes take writes to an index whose deletion was forced](08c-forced-deletion.md)
+- 15b: [A suspended machine's cuts and lease did not age](15b-suspended-machine.md). *Partly reversed in [second-clock](../second-clock.md).*
+- 17: [A deleted user, or an old password, kept its rights in a request that it had begun](17-held-requests.md)
+- 18: [A deleted user read and wrote on a cut-off node, with no time limit](18-users-on-a-cut-off-node.md)
+- 37: [Accepting the metadata's loss could half succeed](37-metadata-loss-half-accepted.md)
+- [Voters that `accept-metadata-loss` gave up acknowledge changes that are then undone](given-up-metadata-voters.md)
+- [An override that was paused dropped writes that came after it](late-force.md)
+- [A node that was given up woke and acknowledged writes](loss-notices.md)
+
+## An answer is PostgreSQL's, or an error
+
+A rewrite may change the cost of a query, but not its rows, its types or its errors.
+
+- 9: [Two copies of one input disagreed](09-copies-that-disagree.md)
+- 13: [SQL that differed from PostgreSQL in silence](13-sql-differs-from-postgres.md)
+- 14: [Guarded subqueries failed for rows that never reached them](14-guarded-subqueries.md), and [a second run in place of more guards](../second-runs.md)
+- 50: [The index out of bounds in a divided join](50-divided-join.md)
+- [An aggregate over a `WITH` query was taken for an outer query's](aggregate-over-with-query.md)
+- [`= ANY (ARRAY[…])` was typed like `IN`](array-typed-like-a-list.md)
+- [`count(j.*)` over a join with an alias was short](count-of-an-aliased-join.md)
+- [A `real` or `char(n)` parameter was taken for a double or a text](declared-parameters.md)
+- [An object that was joined to text gave its number](object-names-in-text.md)
+- [A subquery in a list after `IN` had no say in the list's type](subquery-in-a-list.md)
+
+## A request is honoured whole, or refused
+
+Nothing is dropped or guessed, and what the manual supports works.
+
+- 6: [Loading a file changed values and dropped rows](06-load-changes-rows.md)
+- 7: [Commands acted on another cluster or folder](07-commands-on-another-cluster.md)
+- 12: [Parts of a request were dropped in silence](12-request-parts-dropped.md)
+- 15c: [`refresh=wait_for` gave up in silence](15c-refresh-gives-up-in-silence.md)
+- 48: [Supported requests failed](48-supported-requests-fail.md)
+- [asyncpg could not connect](encoding-in-quotes.md)
+- [A new field failed the queries that were under way](field-fails-queries-under-way.md)
+- [After a new field, a JDBC connection failed `SELECT *` for good](jdbc-statement-fails-for-good.md)
+- [`cluster stop` missed the nodes of a start that was killed](killed-start.md)
+
+## Memory is charged before it is taken
+
+Whatever a client can make large or many is charged to the memory pool.
+
+- 22: [A few legal documents ended every node, and again at every start](22-wide-documents-end-every-start.md)
+- 24: [Regular expressions were compiled outside the memory pool](24-regex-memory.md)
+- 27: [Ordinary writes ended nodes](27-ordinary-writes-end-nodes.md)
+- 28: [A few hundred idle cursors ended a node](28-idle-cursors.md)
+- 29: [One statement ended its coordinator](29-copies-of-a-statement.md)
+- 30: [What a connection kept was charged to nothing](30-what-a-connection-keeps.md)
+- 31: [A memtable counted its index of terms again at every write](31-memtable-counted-its-index-again.md)
+- 32: [Some memory was charged to nothing](32-memory-charged-to-nothing.md)
+- [A wide mapping in many shards ended a node](fields-of-many-shards.md)
+- [A flood of reads of a middling document ended its leader](narrow-reads.md)
+- [Plans, explanations and errors were far larger than their statements](plans-larger-than-statements.md)
+- [Many reads of one wide document ended nodes](reads-of-a-wide-document.md)
+- [A query could be refused memory while idle cursors still held it](room-taken-by-a-rival.md)
+- [A join on many keys ended its node](wide-self-join.md)
+
+## Work can be stopped, and overload is refused at the door
+
+No statement, flood or cold node may cost other clients their answers.
+
+- 20: [Values that were chosen to collide stopped writes and queries](20-colliding-values.md)
+- 23: [The warm-up repeated fatal and runaway queries](23-warm-up-repeats-harm.md)
+- 25: [Statements that had timed out kept their cores](25-expressions-cannot-be-stopped.md)
+- 26: [Planning could not be stopped, and two statements blocked it for a node](26-planning-cannot-be-stopped.md)
+- 43: [Floods of writes that went round the door](43-floods-of-writes.md)
+- 44: [Cold nodes refuse, or begin late, a load that they bore before](44-cold-nodes.md)
+- 50: [Replicas that were all overloaded failed queries as if they were lost](50-overloaded-replicas.md)
+- 59: [Near capacity, a returning node gets other nodes' queries refused](59-returning-node-near-capacity.md)
+- [One large document stalled its group](one-large-document-stalls-its-group.md)
+- [A client that read steadily lost its reply](steady-reader-dropped.md)
+
+## A client that has not logged in costs little and learns nothing
+
+- 16: [A client with no password ended a secured node](16-strangers-requests.md)
+- 19: [Strangers stalled cuts, and could hold every connection](19-strangers-connections.md)
+- 21: [Small leaks of a secured cluster](21-small-leaks.md)
+
+## A change of voters or addresses keeps a majority
+
+One more failure at any step of a change must leave the group able to elect a leader.
+
+- 33: [One node's death during a move left a group with no leader](33-one-death-during-a-move.md)
+- 34: [Removing a voter cost the metadata its majority](34-metadata-loses-its-majority.md)
+- 36: [A group could not change its voters again in that term](36-voters-never-change-again.md)
+- 38: [Voters that all restarted at new addresses never elected a leader](38-new-addresses.md)
+
+## One bad disk holds up only itself
+
+- 40: [One node's bad disk stopped cuts and writes](40-bad-disk.md)
+- 52: [A report failed a replica whose Ratis was closing itself](52-report-while-ratis-closes.md)
+- [A brief disk error left a replica closed for good](disk-error-wedges-replica.md)
+- [One failed deletion of a log file left an index red](gap-among-spare-log-files.md)
+- [A new index waited for a node whose disk hung](index-waits-for-hung-disk.md)
+- [Cuts aged beside a disk with passing errors](passing-disk-errors.md)
+- [A node whose disk hung took over 15 s to stop](slow-stop-on-hung-disk.md)
+- [One node's stalled log stopped all SQL](stalled-log.md)
+
+## One bad link or relay is gone round
+
+- 39: [One broken link kept a new index from opening](39-one-broken-link-blocks-elections.md)
+- 42: [Packet loss at one node aged cuts](42-lossy-node.md)
+- 46: [Two distant sites got no cuts](46-distant-sites.md)
+- 47: [A dead node's slow name stalled the others](47-slow-name-lookup.md)
+- 50: [A replica that could answer but not call blocked an election](50-candidate-that-cannot-call.md)
+- 50: [A lost request waited 15 s](50-lost-request.md)
+- 54: [One relay's fault stopped cuts for as long as it lasted](54-bad-relay-stops-cuts.md)
+- 55: [Writes never avoided a slow relay](55-slow-relay-of-writes.md)
+- 56: [A write that took long to send was never acknowledged](56-large-relayed-write.md)
+- 57: [A node forgot its way round a broken link](57-way-round-forgotten.md)
+- 58: [Waiting for a refresh skipped the nodes below a relay that had just died](58-refresh-skips-a-dead-relays-nodes.md)
+- [Busy nodes kept losing their way round a broken link](silent-link.md)
+
+## One slow node or index holds up nobody else
+
+Every wait has an end, and a query keeps its cut while it waits.
+
+- 41: [A slow node with a shard that has no replicas stopped every index's cuts](41-slow-lone-shard.md)
+- 45: [Replicas dropped cuts that queries still needed](45-held-cut-lost.md)
+- 49: [1,000 processes never opened an index of 480 groups](49-large-index-never-opened.md)
+- 50: [Failures that the journal admitted, and nobody had staged](50-admitted-limits.md)
+- 50: [A query that had begun to stream failed if its own node was paused](50-paused-streaming-query.md)
+- [`backup` waited for ever for a node that hung](backup-waits-for-ever.md)
+- [Cuts age while leads are handed back](leads-handed-back.md)
+- [`load` stopped if a node died while its index opened](load-stops-as-index-opens.md)
+- [After a takeover that was lost, the winner trusted the slow leader](lost-takeover.md)
+- [A new index held up every cut](new-index-holds-up-cuts.md)
+- [A scan never ended while most nodes were late or silent](scan-among-silent-nodes.md)
+- [Nodes were slow to find the metadata's next leader](silent-metadata-leader.md)
+
+## A test fails when the product is wrong, and only then
+
+- 51: [A test of the metadata's blob failed now and then](51-test-of-the-metadata-blob.md)
+- 52: [Tests that raced with a busy machine](52-tests-that-race.md)
+- 53: [CI checked less than it seemed to](53-ci-checked-less.md)
+- [Half an hour at full load was called void](long-run-was-void.md)
