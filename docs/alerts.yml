@@ -1,4 +1,4 @@
-# Example alerts for Prometheus, for nodes that are scraped as the job "cutline". operations.md says what each metric means.
+# Example alerts for Prometheus, for nodes that are scraped as the job "cutline". monitoring.md says what each metric means.
 groups:
   - name: cutline
     rules:

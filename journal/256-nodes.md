@@ -56,3 +56,18 @@ A warm data node with 104 scans, 12 writes and 30 other calls a second was 37% b
 
 Three levels of relays at the full rate, from cold. The metadata's leader while 552 groups start among four times the nodes. A pause still holds bulks for up to 3.2 s, and a kill for 1.3, since small nodes look for a new leader only every 400 ms.
 A killed node took 18 s to rejoin. With more than 22 s between faults, the first victim's replicas would be rebuilt before it returns.
+
+## The runs on one-core machines, side by side
+
+Virtual AMD EPYC machines with one core, to which a connection takes 2 to 4 ms. One run each, of `standard`, when warm unless the row says otherwise. The first three are [of 2b570f3](../results/thousand-nodes.txt), and the rest [of b6c57f5b](../results/256-nodes.txt). The journal has [the story](256-nodes.md).
+
+| machines | groups; replicas | joins a second | writes a second | p99, ms | busiest machine |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 5, 1, 1; three | 300 | 2,000 | 143 | 89%, at 410 joins a second |
+| 64 | 5, 1, 1; twelve | 1,125 | 2,000 | 130 | not recorded |
+| 64 | 14, 2, 1; three | 300 | 20,000 | 140, and 142 around a kill | 62% |
+| 128, each loaded as among 1,000 | 40, 8, 1; three | 300 | 1,700 | 108, and 131 to 160 under faults | 53% |
+| 256, in their second and third minutes | 480, 64, 8; three | 75 | 5,000 | 559, and 320 to 1,208 under faults | 79% |
+
+The aim on 64 was 100 ms. Given the full load at once from cold, they refuse joins for 20 s, then keep up, and take over two minutes to reach that p99. 256 do not carry the full load with a group for each shard.
+1,000 have only been [simulated](thousand-simulated.md), for half a minute at the full load: p99 was under 190 ms, and at most 333 under faults, with the median machine 47% busy and the busiest 70%. A join of 2,000,000 keys takes 304 ms on 64, of which the busiest sends 9 MB.

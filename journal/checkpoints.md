@@ -51,3 +51,15 @@ The second window is shorter than a cycle of checkpoints, so it flatters. [Longe
 of which 4 s were the JVM's. A log can be three times that. An only replica whose log is damaged has up to five minutes of writes that are nowhere else.
 
 With a heap of 3 GB and 20,000 writes a second on each node, memory asks for a flush about once a minute, which is before the log does.
+
+## The thresholds at 10d010e9
+
+A write is durable once it is in its group's log. A checkpoint commits the group's shards, so that the log before it can go. After a crash a node replays the rest.
+A replica is checkpointed at the latest when:
+
+- its log has grown by 128 MB
+- the node's logs together have grown by 96 MB for each of `cutline.cores`, or by a quarter of the disk's spare room
+- its oldest unsaved write is a second old for each shard on the node, but from 30 s to 5 minutes
+- it has had no write for 25 s
+
+Each log keeps 32 MB from before its checkpoint, so allow 250 MB of disk for each busy group.

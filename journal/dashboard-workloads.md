@@ -3,7 +3,7 @@
 ## The problem
 
 On a dashboard workload from outside, of `standard`'s size and rate, the warm p99 was 284 ms against Harborline's 30. We could not repeat that: `rides` ran on Cutline alone, with
-no faults and at one shape of shards, and we had no TPC-H at all. So [`helpdesk`](../docs/benchmark.md#other-schemas) was written from the public interface only, by asking what such a company's
+no faults and at one shape of shards, and we had no TPC-H at all. So [`helpdesk`](../harness/README.md#other-schemas) was written from the public interface only, by asking what such a company's
 pages would show, and which indexes its PostgreSQL would have.
 
 ## Choices

@@ -52,3 +52,28 @@ The generator had been weak in another way, too: 680 of its first 1,500 statemen
 - PostgreSQL has no `match`. Its stand-in splits plain ASCII words, so the analyzer's rules for other scripts are not compared.
 - Spurious errors from reordered conditions are covered by handwritten cases alone.
 - Doubles are compared as numbers, to 11 digits. Their text is compared only where a statement casts it.
+
+## The counts at 10d010e9
+
+The tests in [`acceptance`](../acceptance/src/test/java/io/cutline/acceptance/sql) load the same rows into a three-node cluster and an embedded PostgreSQL 15, send each statement to both through pgjdbc, and compare column names, types, values and SQLSTATEs. Doubles must agree to 11 digits, and everything else in its text. [The journal](differential-testing.md) says what they caught.
+
+| suite | statements | same as PostgreSQL | refused | wrong |
+| --- | ---: | ---: | ---: | ---: |
+| Handwritten cases, at 1, 4 and 7 shards | 823 | 764 | 59, on purpose | 0 |
+| Handwritten queries of dashboards and of the catalog | 159 | 126 | 33, on purpose | 0 |
+| Handwritten joins of 70,000 by 80,000 rows | 44 | 44 | 0 | 0 |
+| Random joins, some with windows, grouping sets, arrays and recursion, and some of up to nine tables, at 1 to 16 shards and `max_terms_count` 1, 65 and 65,000 | 1,732 | 1,732 | 0 | 0 |
+| Random calls of each function and cast on edge values | 4,000 | 3,998 | 2 | 0 |
+| Five kinds of correlated subquery, nested up to twelve deep | 20 | 20 | 0 | 0 |
+| Inputs that may differ from run to run, each used twice | 1,083 | 1,083 | 0 | 0 |
+| Subqueries that would fail for a row that does not reach them | 541 | 541 | 0 | 0 |
+| TPC-H at scale 0.01, decimals as doubles | 22 | 22 | 0 | 0 |
+| TPC-DS's 99 queries, on a fifth of the sales of scale 0.01. 73 statements give rows, and the others none | 103 | 103 | 0 | 0 |
+| sqllogictest, an even slice of 12 scripts | 3,675 | 3,675 | 0 | 0 |
+| sqllogictest, the whole of those scripts (`-Dcutline.sql.wholeScripts=true`) | 76,228 | 75,804 | 423 | 0 |
+
+The last row was counted before `real` was added, and its refusals were all casts to that. The random calls' refusals are NaN or infinity as a `numeric`. One statement of the last row is in no column: PostgreSQL fails on a constant in a `CASE` branch that no row takes, and Cutline answers.
+
+[`TimeZonesTest`](../acceptance/src/test/java/io/cutline/acceptance/sql/TimeZonesTest.java) compares the two in seven zones, at every half hour around the changes of their clocks, and the random calls also run in `America/St_Johns`.
+
+The random tests take `-Dcutline.sql.seed`, `-Dcutline.sql.seeds` and `-Dcutline.sql.queries`. PostgreSQL 15 is pinned for Linux on x86-64; on other platforms the library brings version 14, which has not been tried.

@@ -16,7 +16,7 @@ A sum of bigints already had 128 bits. What is left, such as `qty * price`, is c
 | `sum(qty * x)`, at first | 75.5 | 95.5 |
 | without asking each row whether it is NULL | 72.7 | 87.6 |
 
-The first timings showed a filter on money a third slower than one on a `long`, with the same plan. That was the machine. Timed in turns, [they are equal](../docs/performance.md#nested-tables-and-money).
+The first timings showed a filter on money a third slower than one on a `long`, with the same plan. That was the machine. Timed in turns, [they are equal](nested-tables.md#nested-tables-and-money-timed).
 `coalesce(price, 0)`, `CASE` and division still box each row: PostgreSQL keeps a scale for each value there, and so do we.
 
 ## What was already stored

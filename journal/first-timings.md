@@ -146,3 +146,13 @@ joins a second, and OpenSearch at 195 to 210. The targets were set from those fi
 - The baseline and the peers under faults, and the baseline above 300 joins a second. Pause and slow have one run each.
 - OpenSearch with 544 shards, as Cutline has. On that earlier day it reached 10 to 18 joins a second.
 - A real network, separate disks, TLS or the cache. The nodes here share one machine, and talk over loopback.
+
+## What had been timed only on builds before 10d010e9
+
+| | |
+| --- | --- |
+| [PostgreSQL and OpenSearch](first-timings.md), on the same set-up | PostgreSQL had a p99 of 151 to 170 ms at 300 joins a second and saturated at about 740. OpenSearch saturated below 180 |
+| [the death of the node that assembles cuts](../results/execution-model.txt) | a p99 of 27 to 37 ms in the 30 s around it |
+| [rising rates](load-curve-later.svg) | beyond the capacity, and with enough connections, answers had a p99 of about 2.2 s |
+| [`helpdesk` and `bank`](../results/other-schemas.txt), one run each | a p99 of 21 and 36 ms in 11 cores, against PostgreSQL's 46 and 40 in 2 |
+| [TPC-H](../results/other-schemas.txt) at scale 1 | 0.18 of PostgreSQL's time, and 1.8 times DuckDB's |

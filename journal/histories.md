@@ -62,3 +62,23 @@ Its Raft is a model, and its groups have one replica. `TwoHistoriesTest` has rea
 - Each node syncs one small file for each change of the state. That was not timed. Cuts do not change the state.
 - After a recovery election the metadata waits up to 4.5 s for a node that was up and has not called.
 - A node keeps the last 1,000 reigns, and more while any node is down. A state from before those is taken for an ancestor.
+
+## The fine print at 10d010e9
+
+`accept-metadata-loss` begins a new *history* of the metadata. Nodes in different histories do not work together, and [never merge by themselves](histories.md).
+
+| the nodes that it gave up | what they do |
+| --- | --- |
+| still run, and are a majority of the old voters | They stay a cluster of their own, and go on serving. Their health is red once they hear of the other. |
+| return, or have no leader, and hold no write or change that the new history lacks | They join it. One that never stopped first waits for its leases to lapse, for up to 60 s. |
+| return with something that it lacks, or a replica of an index that it has deleted | They serve nothing, and keep their files. Their health is red and says why. The cluster's is yellow, and names them. |
+
+```sh
+bin/cutline admin rejoin --http NODE:9240      # or POST /_cluster/_rejoin
+```
+
+That makes this one node leave its history for the other, **and what only it holds is lost to the cluster.** Replicas that cannot go on there are moved to its `forgotten/`.
+Run it before `accept-data-loss`, which gives up no node that is heard from in another history: the replicas of groups that were not forced come back whole.
+You may keep either side: run it on each node of the other, after a [backup](../docs/operations.md#backup-and-restore) of that side if you want its documents. A node that has served in its history, or was a survivor of the override, then stops, and joins at its next start.
+
+Cut ids jump ahead at the override, to as many as 19 digits, and compare only within a history. A `min_cut` from another is refused. So may be one that the surviving voters had missed.

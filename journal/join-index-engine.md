@@ -89,3 +89,49 @@ Those builds differ in storage and writes too. So `standard` is slower in its me
 - That a sifted try costs only by its keys. It read every row of the set, 571,000 for 113, until slabs learnt to skip by the sort's bound.
 - That `threeway` would look its buyers up. With few facts the planner fetched those instead, since it priced the buyers as a concise table. It plans for numbers now, checks that the plan can have them, and plans again on a decline.
 - That an ordinary partial aggregate gives each group once. It stops grouping when nearly every row is new, which broke the bounds of `top` above a million keys.
+
+## Every way that a join ran at 10d010e9
+
+**The order of joins.** With three indices or more, [`JoinOrder`](../plan/src/main/java/io/cutline/plan/physical/JoinOrder.java) takes a nest of inner joins apart and [searches for the cheapest tree](join-order.md), by one table of [`Costs`](../plan/src/main/java/io/cutline/plan/physical/Costs.java).
+Sizes come from the samples of the filters and from [`ColumnStatistics`](../plan/src/main/java/io/cutline/plan/physical/ColumnStatistics.java), a count of distinct values and the commonest ones, which each node keeps in its [`SampleCache`](../exec/src/main/java/io/cutline/exec/coordinator/SampleCache.java).
+Build sides are read first and their keys filter the rest, so rows are usually multiplied only in the last pipeline. Where no tree achieves that, some inputs' keys are read beforehand, as semi-joins.
+If a table turns out far from its estimate, the [`Replanner`](../plan/src/main/java/io/cutline/plan/physical/Replanner.java) plans again at the same cut, and the new plan keeps the tables with which both begin.
+
+**Keys travel as numbers.** Each shard of the smaller index numbers its keys ([`Numberings`](../shard/src/main/java/io/cutline/shard/numbering/Numberings.java)), in the order of the columns that filters use. That goes through its log, so replicas agree, and
+it is renewed as writes wear the order down. Each renewal begins an *epoch*, within which a number spells one key and has at most one row at any cut. Workers ask what numbers spell ([`Spellers`](../exec/src/main/java/io/cutline/exec/coordinator/Spellers.java)), and lay their
+[`Projection`](../shard/src/main/java/io/cutline/shard/projection/Projection.java) out by them, in a [`Slab`](../shard/src/main/java/io/cutline/shard/slab/Slab.java) for each origin shard. The scan is then [the join itself](join-index-engine.md): it gives a row once for each chosen number that spells its key.
+[`NumberedJoin`](../plan/src/main/java/io/cutline/plan/physical/NumberedJoin.java) chooses such joins, and [`TagRewrite`](../plan/src/main/java/io/cutline/plan/physical/TagRewrite.java) fetches a key's text only if some step reads it.
+
+| shape | how it goes by numbers |
+| --- | --- |
+| a further dimension | the join index holds each row's number for it too, and looks that up |
+| `EXISTS`, `NOT EXISTS` | workers answer with a bit for each number |
+| the first groups by a sum | workers send their largest sums and a bound on the rest, and only those keys are fetched and joined ([`TopGroups`](../exec/src/main/java/io/cutline/exec/coordinator/TopGroups.java)) |
+| every row | a few origin shards at a time, while the next few are selected. A cursor is a *place*, a rank among the chosen numbers, which means the same on every replica |
+| a few rows of the larger index drive | their keys' numbers are looked up in a join index, and each origin shard reads only its own ([`LocatedScan`](../exec/src/main/java/io/cutline/exec/coordinator/LocatedScan.java)) |
+
+**Epochs.** One [begins with a log entry](join-index-numbers.md), which any replica may propose ([`Renewal`](../shard/src/main/java/io/cutline/shard/numbering/Renewal.java)), in the order that would have suited its recent scans ([`OrderChoice`](../shard/src/main/java/io/cutline/shard/numbering/OrderChoice.java)).
+Each replica sorts the rows into a file beside its segments, and commits the writes since ([`Tail`](../shard/src/main/java/io/cutline/shard/numbering/Tail.java)) with them. For ten seconds it still answers in the old epoch and names the new one, whose
+permutation workers fetch meanwhile. Every set carries a digest of what its numbers spell, and the keys of the newest. A cut that is older than both epochs is declined.
+
+**A worker's [slabs](join-index-layout.md).** A key's rows lie at its *home* ([`Homes`](../shard/src/main/java/io/cutline/shard/slab/Homes.java)), the first number that spelled it. Any other number for it is an *alias*, and keys with no number have slabs of their own.
+A slab is a [`Run`](../shard/src/main/java/io/cutline/shard/slab/Run.java) of packed columns outside the heap, and a *tail* of the rows written since. A [`Probe`](../shard/src/main/java/io/cutline/shard/slab/Probe.java) turns 64 numbers at a time into masks of rows, from which filters ([`Planes`](../shard/src/main/java/io/cutline/shard/slab/Planes.java)) and ended rows ([`Ends`](../shard/src/main/java/io/cutline/shard/slab/Ends.java)) clear bits.
+Counts and sums of integers by one tag ([`Totaller`](../shard/src/main/java/io/cutline/shard/join/Totaller.java)), and the bits of an `EXISTS`, are [taken inside the index](join-index-scan.md), with no batch of rows.
+The [`Keeper`](../shard/src/main/java/io/cutline/shard/projection/Keeper.java) writes one slab afresh when its tail is long, or when the [`Learner`](../shard/src/main/java/io/cutline/shard/projection/Learner.java) has a new epoch of its origin shard. Until then that epoch's numbers are all aliases, and afterwards the old one's are, so both answer.
+
+**Or as they are.** A node that lacks the numbers or the index declines. If the join is small, or its twins decline too, the join runs by its keys at the same cut. An export that is under way goes on so from its cursors ([`SpelledJoin`](../exec/src/main/java/io/cutline/exec/coordinator/SpelledJoin.java)). Keys that are computed, or whose every column is
+often repeated on the smaller side, always travel so. [`KeySet`](../plan/src/main/java/io/cutline/plan/physical/KeySet.java) has each form's size and cost. [`ScanRun`](../exec/src/main/java/io/cutline/exec/coordinator/ScanRun.java) sends the [`JoinTable`](../exec/src/main/java/io/cutline/exec/operator/JoinTable.java), and [`ColumnScanner`](../shard/src/main/java/io/cutline/shard/scan/ColumnScanner.java) looks its keys up in a projection, as it does those that pass a Bloom filter,
+or, while there is none, in [each part's column arrays and postings](column-scans.md). Workers name a key by its place in the list ([`LateKey`](../plan/src/main/java/io/cutline/plan/physical/LateKey.java)), so no text comes back.
+
+**More keys than a shard accepts.** A shard takes at most `max_terms_count` terms in one filter. A set of numbers is no list of terms, and is read 64 at a time. More keys go as exact batches under the cap, all against the same
+reader, or as a Bloom filter whose false positives the join removes, [whichever costs less](key-explosion.md). With millions of keys the join is
+partitioned: [`JoinTasks`](../exec/src/main/java/io/cutline/exec/coordinator/JoinTasks.java) gives each of several nodes some of the build side's shards, and each runs the join for its own. Whatever outgrows memory
+[spills to disk](big-joins.md).
+
+**Star joins.** The most selective dimension finds the facts by its keys. A further large one with a key of whole numbers is only looked up ([`StarJoin`](../plan/src/main/java/io/cutline/plan/physical/StarJoin.java)), in a
+[`ConciseTable`](../exec/src/main/java/io/cutline/exec/operator/ConciseTable.java) of about a byte a row. That goes to the workers, unless fetching their rows costs less. Among many workers
+such a join is [divided by the facts' shards](star-joins.md). For a semi or anti join, workers answer only with the places of the keys that matched.
+
+**The first rows of a sorted join.** Had the query asked for the newest 100 orders, a [`TopNPushdown`](../plan/src/main/java/io/cutline/plan/physical/TopNPushdown.java) might have fetched the newest orders first, and
+[joined only those](top-k.md).
+

@@ -28,3 +28,25 @@ After a loss of writes, the same sequence numbers are given to others. Three way
 Small files are not synced. A damaged or missing one fails its sum, and costs a build.
 
 Catching up has been tested for its answers, but timed only on small shards.
+
+## The thresholds at 10d010e9
+
+A node builds a join index at the first join that could use one, and keeps it, and each of its columns, for a day after their last use.
+From 8 million rows on a node, the other replicas of its shards build theirs too. From 48 million, a join that no replica can serve waits for an index that is on its way, for up to ten minutes.
+`GET /_cat/projections?v` shows each one of the node that is asked: its state, the columns that it has and lacks, its bytes, and any problem.
+
+| what | takes |
+| --- | --- |
+| each row of the node's shards | about 4 bytes of `projections`, the bits that each column needs, up to a byte for each column that is filtered, and 4 bytes for each further join |
+| each key of the whole smaller index | about 28 bytes of `columns`, and the length of its text |
+| sorting one slab | 20 bytes of `columns` for each of the node's rows that join one shard of the smaller index, and at most a quarter of `columns`. Give that index enough shards |
+| `joins/` in the data folder | about as much as the first two, and up to twice that during a save. A large one leaves 2 GB free, and is deleted once under 1.25 GB are. It may be deleted while the node is stopped |
+
+Where room is short, a join index takes it from other projections, from cached columns and from what has been idle for ten minutes. A column that still does not fit is left out, as is text
+of over 128 bytes a row, and joins that read it go by their keys. So does a join at a cut that is over half a minute old, unless that cut has been read all along.
+A projection whose unmerged writes outgrow a quarter of `columns` is given up, and built again. All but the large join indices share a third of it with their keys, beyond which the idlest are dropped for a minute.
+Each refusal of a join index, or of one of its columns, for lack of room to build it is a warning in the log.
+
+Join indices are saved once they are built, and every ten minutes. With fewer than 8 million rows on the node, the rows themselves are saved only at a clean stop. A node that starts reads
+the files while its shards open, and catches up from those. It builds again whatever is damaged or missing, and the rows of any shard whose folder has been replaced.
+Until a large index and its cached columns are back, scans go to other replicas. A join that has none waits.

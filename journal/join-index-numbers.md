@@ -7,7 +7,7 @@ useful order, and sends a bitmap. It kept everything in one process's arrays, wa
 [The engine's side](join-index-engine.md) has its own. The aim was 18 CPU-ms over 64 shards of 937,500 suppliers, and 160 kB for a `spend`.
 
 Figures are from [`OriginBenchmark`](../shard/src/test/java/io/cutline/shard/store/OriginBenchmark.java), on a machine that other work kept busy. Trust no difference in time under a third.
-The current ones are in [docs/performance.md](../docs/performance.md#numbering-60-million-keys).
+The current ones are in [docs/performance.md](join-index-numbers.md#numbering-60-million-keys).
 
 ## What a number names
 
@@ -70,3 +70,27 @@ The compiler took a quarter, and queries two fifths. Leaving out the text is the
 
 Two things stay. The third scan of a small shard proposes an epoch that begins at its own cut, and waits for it, which saves a tick and a cut. And the loader fetches a slab's rows before it packs them, since a third of its samples were
 cache misses there.
+
+## The thresholds at 10d010e9
+
+A shard numbers a key once joins have selected its rows by that key a few times, for at most eight keys. It sorts them anew after writes to 4 to 6% of its rows, or when filters come to use other columns, and the log names each
+order of a large shard. An index's shards take turns, at about 300,000 rows a second. Numbers that no join uses are dropped after writes to a third of the rows.
+
+Each key takes 22 bytes a row on disk beside its text, and twice that after a sort, until joins have run for some minutes. With five columns in use it takes about 10 bytes a row of `columns`, and a sort needs 48 more. All numberings have a third of that use's limit.
+A replica that lacks the memory, or 1 KB of free disk for each row of the shard, does without, and joins are slower. So does one whose `numbering-` file is damaged at a start, until the next sort.
+
+## Numbering 60 million keys
+
+What all 64 shards of suppliers together spend to turn a filter into [numbers](../docs/architecture.md#one-join), an hour of writes after they were sorted. It is twice what 32 shards of the real size took on one thread of a busy machine,
+with the CPU's caches emptied before each of 24 queries, and every answer checked. The last two columns were scaled from two shards. The program is [`OriginBenchmark`](../shard/src/test/java/io/cutline/shard/store/OriginBenchmark.java), with the arguments `DIR 32 24`.
+
+| query | keys | kB | CPU-ms: mean, most | in no useful order: kB | CPU-ms |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `spend` | 1,260,000 | 139 | 16, 32 | 2,356 | 82 |
+| `top` | 600,000 | 21 | 11, 14 | 832 | 36 |
+| `threeway`, without its buyers | 1,260,000 | 117 | 10, 18 | 1,401 | 46 |
+| `idle` | 3,420,000 | 65 | 9, 15 | 3,635 | 37 |
+| `search` | 36,000 | 104 | 11, 18 | 103 | 12 |
+| a range of `employees`, which is not in the order | 1,430,000 | 1,867 | 95, 143 | 2,709 | 77 |
+
+Testing 16,500 given numbers takes 4 CPU-ms, and fetching two columns for them 46. A shard takes 3 CPU-s to number the first time, 0.9 to renumber, and 0.05 to spell for a worker.

@@ -71,3 +71,13 @@ Untrained, `bank` refused 231 joins while it warmed up. **They were not compared
 - By estimate, keys that have drifted make two fifths of a `spend`'s masks. Finding aliases' homes was a fifth of a worker with 8 shards.
 - A Bloom filter's batch that overflows a page in one shard falls back on the parts, as does a sorted scan.
 - A list on a keyword whose dictionary is full decodes every keyword of every segment.
+
+## One worker at the real size
+
+What one worker spends on 286 million orders, an hour of writes after the suppliers were numbered, from opening the sets to giving totals. It is the median of three runs on one thread of a quiet machine, with every answer checked.
+The program is [`JoinIndexBenchmark`](../shard/src/test/java/io/cutline/shard/projection/JoinIndexBenchmark.java), with `-Dqueries=16`, or 6 for the last line.
+
+| CPU-ms | `spend` | `top` | `threeway` | `idle` | `search` | the newest 100 rows |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| mean, most | 19, 55 | 15, 18 | 44, 151 | 24, 47 | 7, 9 | 5 |
+| mean in no useful order | 128 | 58 | 380 | 126 | 8 | 50 |

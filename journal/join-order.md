@@ -124,3 +124,14 @@ lost an equality between two columns of one table, and changed none until the ge
 | and a nest ends at 80 computed values | 23 |
 
 We took the estimate for the cause, and it was the smaller part. A nest computes each key at its input, so every row carried hundreds of columns through each spilled join. The script takes 45 s.
+
+## The fine print at 10d010e9
+
+The order in which inner joins are written does not matter. Each run of a query orders them by cost, from a sample of each filter and from
+statistics of the joined columns, which nodes sample by themselves: there is no `ANALYZE`. A left join is made after the inner joins around it, unless a
+condition reads its right side. Other outer joins, and the semi and anti joins of subqueries, stay where they are written, and the joins within each side are ordered.
+More than 40 tables are ordered 40 at a time.
+
+`EXPLAIN` shows the stages in the order chosen. A stage that ends in `distinct` and is never joined is a semi-join that reduces other tables first.
+If a stage is more than eight times off its estimate, and no row has been sent yet, the query may change to another plan, at the same cut and at most
+three times. `EXPLAIN ANALYZE` then shows the last plan, and says `Planned again`.

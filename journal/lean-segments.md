@@ -5,7 +5,7 @@
 An order took 279 bytes, of which 184 were its source and 42 its description again. Its entropy is 26. So the full size fitted only with one replica on 80 machines, where no node may die and every key goes to all 80.
 The aims were 52 bytes an order (60 after an hour's writes), 50 a supplier and 90 for an untidy order, with flushes and merges no dearer, and a `GET` of 15 CPU-µs.
 
-**The bytes are met. `GET` is not: it takes three times as long as it did.** Flushes of prose and of untidy documents are up to a quarter dearer. [The manual](../docs/storage.md) has the layout. Commit 886b2548 has the earlier one.
+**The bytes are met. `GET` is not: it takes three times as long as it did.** Flushes of prose and of untidy documents are up to a quarter dearer. [The manual](../docs/performance.md#bytes-on-disk) has the layout. Commit 886b2548 has the earlier one.
 
 ## Options
 
@@ -88,3 +88,47 @@ its disk filled in the next. Every source was the same after each step, and both
 - **The threshold for garbage stays.** An hour's writes end 1% of a real-size shard. Halving the threshold would double the rewriting, to save 10% of the disk after days.
 
 Longer runs found nothing: 1,500 seeds of `SourcePropertyTest`, 2,000 of `SegmentCodecTest` and ten million of `ShapeTest`.
+
+## The layout at 10d010e9
+
+| | how it is stored |
+| --- | --- |
+| the source | as its [*shape*](../shard/src/main/java/io/cutline/shard/shape/Shape.java): the text, with a *slot* in place of each value that a column spells back exactly. Stretches that many rows share are stored once for the segment |
+| numbers, dates, booleans | [in blocks of 512](../shard/src/main/java/io/cutline/shard/codec/NumberBlock.java), as distances from a line, in the bits that they need |
+| `text` | under [a Huffman code](../shard/src/main/java/io/cutline/shard/codec/CodedTexts.java) over the segment's frequent words, and inverted by Lucene |
+| keywords | as numbers into a sorted list, which is coded as text is |
+| `_id` | as a number, if all the segment's ids are one prefix and a number, or else as text. [A hash table and a filter](../shard/src/main/java/io/cutline/shard/codec/IdColumn.java) find it |
+
+Slots spell the usual escapes of JSON's writers, decimals without an exponent, epoch seconds and milliseconds, and ISO 8601 dates. Other spellings, unmapped fields and arrays that are not `nested` stay in the shape, coded as text.
+Each shape is spelled back and compared with its source as it is made. If they differ, the source is kept whole.
+
+An open segment keeps about 1.2 bytes a document on the heap, and reads its tables of codes when it needs them. Both are [charged to `segments`](../docs/resources.md#memory).
+
+Segments are read page by page, whatever the disk's read-ahead is, and long reads ask ahead for themselves. A shard that is being loaded puts off its merges, so the last come up to 90 s afterwards.
+
+## Its bytes and time
+
+One shard of each kind, with everything that it has on disk. Orders and suppliers are those of [the profile `full`](../docs/benchmark.md).
+
+| documents | their source, bytes | stored, bytes |
+| --- | ---: | ---: |
+| 8.3 million orders, as loaded | 184 | **46.3** |
+| the same, after their share of an hour's writes | 184 | 46.9 |
+| 937,500 suppliers | 149 | 36.9 |
+| 2 million orders with UUIDs, ISO dates, escapes, unmapped fields and shuffled keys | 246 | 71.0 |
+| 126,000 entries of Debian's `dict-gcide`, as a keyword and a text | 310 | 182 |
+
+Small segments take more: a shard of 160,000 orders under steady writes had 63 bytes each. Superseded rows stay until they are 20% to 32% of their segment, so allow for half as much again after long rewriting.
+
+These are for 3 million such orders, in one run on a busy AMD EPYC, on one thread and without the collector. Repeats differ by a third.
+
+| | CPU-µs |
+| --- | ---: |
+| flushing a document; all its merges during the load | 6.2; 1.8 |
+| `GET`; the same by the clock, with a cold page cache | 19; 1,400 |
+| an update, up to writing its new version | 23 |
+| a row of a scan of `_source`, as in a backup; by the clock, cold | 1.8; 3.3 |
+| a row of a column that is loaded: `domain`; a number | 0.26; 0.02 |
+| opening the shard, for each row | 0.05 |
+
+A `GET` reads every column that its document has, so its cost grows with the number of fields.

@@ -50,3 +50,25 @@ A tester found five files that still loaded wrongly in silence. No reading of th
 | a table as one JSON object | one document, whose members have the same labels, or that wraps rows | |
 
 Asking about every file of only text would be exact, and would refuse most clean ones.
+
+## The fine print at 10d010e9
+
+Every cell of a column is seen before the column gets its type. An empty cell is missing, and `""` is an empty string. A row with nothing in it is passed over, unless the file has one column.
+Text is kept as it is, with its spaces, and a number keeps its digits. A column goes to the field whose name differs from its own at most in case and surrounding spaces.
+If an existing index has no such field, it gets one under `"dynamic": true`. Otherwise the column is named and stays in `_source`, as text if its type is in doubt.
+A first column with no name, as pandas and R write it, is `row_label`. A line that repeats the header is passed over.
+
+| | read without being told | asked about | option |
+| --- | --- | --- | --- |
+| encoding | UTF-8, and UTF-16 with a byte order mark | other bytes reject their line | `--encoding windows-1252` |
+| delimiter | `,` `;` tab `\|`, a space after it, and Excel's `sep=` line | two that fit; spaces | `--delimiter ';'`, `space` or `tab` |
+| header | the first line that is not blank | a title above it; values in a column with no name; a name that looks like its column's numbers or dates; a line of text with no usual name, written as the rows are; no name that the index knows | `--header`, `--skip 2`, `--columns a,b,c` |
+| quotes between tabs | as a spreadsheet or as a database writes them, where the file shows which | `"Jumbo"` with no other sign | `--quotes`, `--no-quotes` |
+| backslashes | between tabs, the escapes of PostgreSQL and MySQL if there is a `\N`, and text if one is no escape. Elsewhere text | `C:\new` between tabs | `--backslashes`, `--no-backslashes` |
+| numbers | `1,234.5`, and `1.234,5` between semicolons. With cents, also `+5.00`, `1 234,50` and `1,23,456.00` | `12.000` with no fraction elsewhere; `1,5` between commas or tabs | `--decimal point`, `--decimal comma` |
+| codes | `01067`, `+4930` and `A7` make their column text | `1E5`; `1.10` beside `1.1` or `1.9`; `$5`, `5%`, `(5)`, `12 000`; an amount that a `double` would round | `--type code=keyword` |
+| dates | ISO 8601, `2024/01/31`, `31.01.2024`, `31 Jan 2024`, and `1/31/2024` where one order fits the column. `20240131` among dates. A time with no zone is UTC | `3/4/2024`; a year of two digits; other forms, such as `2024.01.31`; a number among dates, but for milliseconds of 13 digits; `45297` under a name such as `due_date` | `--date-format d/M/yyyy`, `epoch_millis`, `epoch_second` or `serial_day` |
+| missing values | empty cells; R's `NA`, where all text has quotes | a word among numbers or dates; `#N/A`, `NULL`, `NaN` or `\N` anywhere; `NA`, but among codes such as `ZA` | `--null '#N/A'` |
+
+Amounts become `double`. `--type price=decimal:2` makes one [exact](../docs/documents.md#money), to two places. A last row that totals the others is refused, and so is a workbook. A field with a `format` of its own gets its cells as they are spelled.
+Serial days count from 1900. Under a name that does not suggest a day they are numbers, unless you give `--type` too.

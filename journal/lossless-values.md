@@ -29,3 +29,11 @@ The first version padded at every write, which is
 Such a *number* stays milliseconds, as it always was.
 
 **Still refused, though OpenSearch takes them:** an `unsigned_long` above 2^63 - 1, which needs a `numeric` column in storage, and a single-valued field inside an array of objects.
+
+## The fine print at 10d010e9
+
+Without a `format`, a date is ISO 8601 or milliseconds since 1970. As in OpenSearch, `2024` and `"2024-03"` are a year and a month, except that under `"coerce": false`
+every number is milliseconds and a string needs its day. A string such as `"20240106"` or `"1700000000"` is refused, since it may be a day or seconds.
+
+A `format` is `epoch_millis`, `epoch_second`, one of OpenSearch's common names or a Java pattern, or several with `||` between them. Names of months are English, and weeks are those of ISO 8601.
+What a format leaves out is the start of the period, in UTC: `2024-Q3` is 1 July. A date is refused if it has no year, or if a part of it would be dropped, as with `hh` without `a`, or `YYYY` in place of `yyyy`.

@@ -9,7 +9,7 @@ thought filled a node's memory for queries, after which other clients' queries f
 
 ## The pool
 
-`MemoryPool` is 70% of the heap, or [down to 55% of a small one](#afterwards), with a child for each use. [The manual](../docs/operations.md#memory) has the shares. There is one rule: a
+`MemoryPool` is 70% of the heap, or [down to 55% of a small one](#afterwards), with a child for each use. [The manual](../docs/resources.md#memory) has the shares. There is one rule: a
 child's claim is the larger of its guarantee and what it holds, and the claims must fit.
 
 Only this design was built. These were weighed on paper:
@@ -110,3 +110,52 @@ or a value that it does not know. We did not make settings of the children's sha
 Flushed memtables that readers still hold, the plans of views, parsing, Lucene's buffers, and Raft's log cache are in the slack. [They have since been bounded](bugs/32-memory-charged-to-nothing.md), each on its own.
 An answer that came from a view, of up to 8 MB, counts against its session's limit while a cursor holds it, but not against the pool.
 A divided join does not drop its pages when its reader is idle; it only runs on into the file.
+
+## The shares and thresholds at 10d010e9
+
+One pool, of `cutline.memory`, holds all that a node accounts for. Each use has a guarantee, which is kept free for it, and a limit. Between
+the two, memory goes to whoever needs it. When the pool is full, a use takes memory back from those above it in this table, from the top down.
+
+| use | guarantee | limit | when memory is short |
+| --- | --- | --- | --- |
+| `plans` | 1% | 4% | Cached plans and samples are dropped. |
+| `columns` | 8% | all that is not guaranteed to others: 66% | They move to native memory, or are dropped once that is full. Dictionaries stay. |
+| `memtables` | 12% | 24% | They are flushed at half of what they could have. From five eighths writers are slowed to the pace of the flushes, and at all of it they wait for one. |
+| `wide_documents` | none | none | What applying, flushing and merging take, for jobs of over 1 MB. One waits for another, and none is refused. |
+| `logs` | none | 18.5% | The newest log entries, and the results that are kept for resent writes. They keep this budget, however many groups a node has, and it comes from the slack. |
+| `short_requests` | none | 12.5% | SQL messages of 2 to 64 KB. They keep this budget. |
+| `fields` | none | 25% | What Lucene knows of the fields of wide segments. New rows of wide indices are stored without columns. |
+| `segments` | none | none | Filters of ids, at about a byte a document, and tables for decoding text, of which the oldest are dropped beyond about 4%. Nothing is refused. |
+| `queries` | 6%, for light ones | `node_query_memory` | They spill, or start over. At last one fails with 53xxx, naming the setting. |
+| `sql_requests` | 1% | 4.5% | 53xxx. |
+| `http_requests` | 8% | 18% | 429. |
+| `writes` | 6% | 64 MB | 429. |
+
+Percentages are of the pool. No query can take what is guaranteed to writes, and no heavy query what is guaranteed to light ones, which
+are those that hold less than an eighth of that guarantee. `off_heap_columns` and `projections` share `cutline.off_heap_memory` in the same
+way. The first is guaranteed an eighth, and the second a third.
+
+A request whose client has kept the node waiting for a second in all, to send it or to read an HTTP reply, gives way as soon as another needs
+its memory. An upload then gets 429, and a reader loses its connection. Each megabyte of a reply earns a second back, and one second can be earned in advance.
+The body of a query counts as `queries` once it has been parsed.
+
+HTTP requests and writes of up to 1 MB have a reserve of a quarter of their guarantee, for when larger ones fill the rest. SQL messages under 2 KB are always let in. HTTP headers that have yet to arrive in full
+share a sixteenth of the heap, and beyond that the connections that hold the most are closed.
+
+A `GET` of a document over 4 KB is charged to `http_requests` at twice its size, and to the leader's `writes` until it is sent, where such documents may fill a quarter. It gets 429 if either lacks room.
+
+A committed write cannot be refused, so replicas take turns. Applying entries, reading and rewriting documents, parsing them for a late field, flushing and merging each have a lane for small
+jobs and one for large ones, of a tenth of the pool each. Each job is charged to `wide_documents`. One that is wider than its lane, or for which the pool has no room, runs alone in its lane.
+Memtables that hold a document of over 2 MB, as parsed, are flushed one at a time beside those lanes.
+Such documents wait for their flush in 6% of the pool, beside the other memtables. Shards that hold few of them have 3% more, and an entry that fits there goes at once.
+While there is no room, a write with a source of over 1 MB waits at its leader, outside the log, and other writes pass it. It gets 429 after 15 s, or at once if such writes fill three quarters of `writes`. On a follower it waits in the log. Indices take turns at the room that a flush makes, and so do the shards of each.
+The words of one document may take 24% of the pool in Lucene, which is about 2.8 million different words with a heap of 1 GB. Those after that are not indexed, and `match` reads that text through.
+
+A scan may keep a memtable after its flush until another 12% of the pool has been flushed. Its page then starts over, at the same cut. The checksums of open files take 0.8% of their size in native memory, besides `cutline.off_heap_memory`.
+
+The charges are estimates, and the pool does not count such memtables, half-read headers or the collector's own room. The rest of the heap is for those: 30% of a heap of 2 GB or more, and 45% of one
+of 1 GB. That is an allowance, not a bound. With 30% of 1 GB, documents of
+15 MB beside queries at their limit exhausted it once in several hundred rounds of a fuzzer, and [too few have run since](memory-pool.md#afterwards) to rule that out.
+
+Lucene keeps about 800 bytes for each field of each segment, so 100 shards of 1,000 fields want 80 MB for each segment that they have. That is charged to `fields`, but for 32 KB a segment. Once it is full, an index of more than
+about 40 fields has its new rows stored without columns, and the log says so once. Queries then parse the sources of those rows, and of older ones that are merged with them, until they are written again. That is right, but slow: use a larger heap, or fewer shards.

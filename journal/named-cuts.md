@@ -68,3 +68,20 @@ Its four queries took 37 to 60 ms at the named cut, and 40 to 62 at the newest. 
 - After the scans, the benchmark's heap stayed 270 MB higher. An evicted column still referred to its field, and so to its dictionary. The second cache now leaves the parts altogether.
 - `PinPropertyTest` failed on a write, and not on a pin. Snapshots had just made flushes keep overwritten tombstones, and in a flush of several segments such a one hid the newer row.
 - The simulation lost an acknowledged cut in seeds 626 and 875. A sweep found it half made, it was completed, and the metadata was lost before the sweep looked there again. A sweep that spans a loss now does nothing.
+
+## The fine print at 10d010e9
+
+When a merge drops superseded rows, it first copies those that a named cut sees to files named `kept-*`. Versions that came and went between two cuts are not kept, and one that several see is kept once.
+So a cut costs nothing at first, and at most one more copy of its indices. Those files take heap only while they are read.
+
+The list has `kept_versions` and `kept_bytes` for each cut and each of its indices, and a total that counts shared versions once. They are for **one replica** of each shard, and `null` if a group does not answer within 5 s.
+A cut can be deleted on a disk that is too full for writes.
+
+A query at a named cut uses no join index or projection, and asks for none. It loads the columns that it needs into a cache of its own, which has a sixth of what [`columns`](../docs/resources.md#memory) may have, is charged to `segments`, and is emptied a minute after the last such query.
+So it costs by the size of its indices, and not by the rows that match. [The journal](named-cuts.md) has the times.
+
+- `DELETE /{index}` gets 409 while a cut has the index.
+- The `state` of a cut whose node died halfway is `making` or `deleting`. The metadata's leader completes or removes it, a minute later for the first. `DELETE` does so at once.
+- If `accept-metadata-loss` forgets a cut, it is listed again from its shards once they have leaders. Should its name be taken, it gets a suffix. Until some group of an index has a leader, that index can be deleted.
+- `accept-data-loss` keeps a cut wherever the surviving replica had it. Otherwise its `state` is `damaged`, `lost_shards` says where, and queries of those shards fail. So it is with a cut whose deletion the metadata has forgotten: delete it again.
+- Backups and snapshots do not hold named cuts.

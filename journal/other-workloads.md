@@ -11,7 +11,7 @@ wrote three workloads that are unlike it, and timed 66 queries one at a time bes
 | `retail` | 3 million lines in 3 shards, 6 other indices | TPC-H's shape and many of its queries; a composite key; indices of one shard |
 | `forum` | 4.1 million in 4 indices | joins on `_id`, many-to-many links, 400-character text |
 
-The tool was `compare.py` (now [`bench compare`](../docs/benchmark.md#one-query-at-a-time-beside-postgresql-and-duckdb)), and [the results](../results/other-workloads.txt) say how to
+The tool was `compare.py` (now [`bench compare`](../harness/README.md#one-query-at-a-time-beside-postgresql-and-duckdb)), and [the results](../results/other-workloads.txt) say how to
 run it. Three nodes and PostgreSQL shared one virtual machine of 8 cores. PostgreSQL had B-trees on the keys and the commonly
 filtered columns, and four parallel workers. There were no writes, and our cache was off. The machine's speed drifted by a factor
 of two, for both systems, so only large differences mean anything.

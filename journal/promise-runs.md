@@ -66,7 +66,7 @@ All four runs broke P4, P6 and O18, and had old cuts before the kill. **The new 
 
 Every node was its own process, under load. `promise_check.py` really loses packets and unsynced writes. **No run found a lost write, a wrong answer or a torn cut.**
 Each cluster shared its cores with its clients, on a busy machine, so results that are only about time may be the machine's. A promise with a bug in the README's
-[known issues](../README.md#known-issues) is broken, whatever these runs showed.
+[known issues](../docs/limits.md#known-issues) is broken, whatever these runs showed.
 
 | id | result |
 | --- | --- |
@@ -82,7 +82,7 @@ All had `-XX:TieredStopAtLevel=1`, `-Dcutline.cores=2` and four cores, unless th
 
 | seed | on | arguments of `promise_check.py` | result |
 | --- | --- | --- | --- |
-| 9101 | a13ffeaa | `--faults metadata-loss --seconds 10 --load .12 --beside schema`, and ten faults that it did not reach | A client deleted an index before the given-up nodes were back, so they [waited for `rejoin`](../docs/operations.md#two-histories), which the fault did not run. It was stopped unjudged. On 5c35375c the fault runs that command, and said ok by itself |
+| 9101 | a13ffeaa | `--faults metadata-loss --seconds 10 --load .12 --beside schema`, and ten faults that it did not reach | A client deleted an index before the given-up nodes were back, so they [waited for `rejoin`](../docs/failures.md#two-histories), which the fault did not run. It was stopped unjudged. On 5c35375c the fault runs that command, and said ok by itself |
 | 9102 | a13ffeaa | `--faults full-disks,old-disk,power-all-lagging,clocks,pause-all,hung-disk@leader,thin,sigterm-all,births,forgotten,replicas --seconds 10 --load .12 --beside schema` | ok, with 46,627 acknowledged writes and 6,446 answers |
 | 9105 | a13ffeaa | `--nodes 5 --heap 768m --faults kill@assembler,power-all,partition@assembler,woken,struck-drain --seconds 8 --load .06 --beside schema` | **P4**: 1.8 s. 37,838 writes and 4,967 answers. ba9da66c was dealt only the first fault, and had 1.0 s |
 | 9118 | 5c35375c | `--nodes 18 --heap 512m --faults kill@assembler,partition@assembler,power-all --seconds 8 --load .03`, untrained, with `cutline.cores=1`, on eight cores and later twelve | **P4**: 5.2 s. **Q9**: 17 queries refused while healthy. **P6**: beside the kill, a cut of 15.8 s and 13 failed queries. Beside the partition the oldest was 2.6 s. 58,862 writes and 7,262 answers |
@@ -124,7 +124,7 @@ These are the statements of f5f98ea. The stronger one stays the promise.
 Every node was its own process, under load. `promise_check.py` really loses packets and unsynced writes. The machine was shared, so **results that are only about time may be the machine's**.
 No run has found a lost write, a wrong answer or a torn cut.
 
-"Held" means in the last runs that exercised the promise. **A promise with a bug in the README's [known issues](../README.md#known-issues) is broken, whatever these runs showed.**
+"Held" means in the last runs that exercised the promise. **A promise with a bug in the README's [known issues](../docs/limits.md#known-issues) is broken, whatever these runs showed.**
 The last column names those bugs. The runs stage few of them, and test no fix that came after their commit.
 
 | id | latest result | on | known issues |
@@ -614,3 +614,33 @@ They were dealt again as the fixes came, on the same busy machine. These are sin
 | 7f349c2 | 111 | for 40 s each: `pause`, `partition`, `deaf`, `mute` | none |
 | 2e76379 | 112 | at 4,000 writes/s: `narrow` | none |
 | 2e76379 | 113 | `hungry-query`, `stalled-index` | none |
+
+## The known issues at 10d010e9, with the runs that showed them
+
+| bug | | test |
+| --- | --- | --- |
+| | **Joins are refused** | |
+| new | On a node with 290 million documents, the first joins [wait four minutes](../docs/capacity.md) for the join index. A node that restarts there answers its own clients seconds late at first. | none |
+| new | Nodes of five or six cores with real-size shards have been [overloaded after a restart](an-eighth-with-replicas.md#still-open), while join indices were built and renumbered. The cause is not established. | none |
+| | **Promises 4, 6, 8 and 9** | |
+| 42 | On cores so short that nodes pause for a second, a cut beside a node that loses packets has aged 5.5 s. | [lossy_node_stalls_cuts](../repro/lossy_node_stalls_cuts.py) |
+| 43 | On busy cores a flood of rewrites has been served at 80% of the lasting rate. A flood of bulks was once served at a fifth of it (seed 802 of [`promise_check.py`](promise-runs.md)), and no cause was found. On cold nodes with under a core each, a flood of new connections or of queries can wait 10 s for answers. | [long_flood](../repro/long_flood.py), [flood_of_new_connections](../repro/flood_of_new_connections.py), seed 230 of `bin/cutline check` |
+| 44, 59 | Nodes answer seconds late after a first load, and may after a restart. The compiler does not give way to queries, so near capacity a node that catches up can get some refused. Six cold nodes on eight cores still broke promise 6 170 times in the last whole run of seed 302: they refused queries after a kill, and their cuts aged 3 s while they were healthy. After a restart of all nodes, a fifth of the joins once had no answer in 10 s. | [cold_nodes_refuse_queries](../repro/cold_nodes_refuse_queries.py), seed 43 of [`promise_check.py`](../repro/promises.md), seed 302 of `bin/cutline check`, [returning_node_slows_the_others](../repro/returning_node_slows_the_others.py), `RecoveryBacklogTest.expectedToFail…` |
+| 46 | With two sites more than about 570 ms apart in simulation, or less with jitter, the one without the assembler gets cuts over 1.5 s old. If the metadata's remaining voters are 250 ms apart, an assembler whose machine falls silent may leave cuts over 5 s old. One whose process dies does not. | `DistantSitesTest.expectedToFail…` |
+| 49 | 1,000 processes never opened an index of 480 groups. Four causes are fixed. [256 machines](256-nodes.md) open it in 17 s, and 1,000 [simulated nodes](thousand-simulated.md) in half a minute, but 1,000 real ones have not been run again. | [many_nodes_never_open_index](../repro/many_nodes_never_open_index.py) |
+| new | [18 cold nodes on six cores](starved-nodes.md) get cuts up to 30 s old in their first half minute of load, and a kill then stalls writes for 10 s. On three cores, floods miss promise 9 narrowly. | seeds 10118 and 10104 of [`promise_check.py`](promise-runs.md) |
+| new | Promise 4 is missed on busy cores: the p99 of `age_ms` has been 1.9 s while leads were [handed back](bugs/leads-handed-back.md) to a cold node, and 3.4 s with five nodes saturating four cores. On cores shared with other work, a pause has stalled five nodes' writes for 18 s. | `HandOverTest.expectedToFail…`, seeds 22, 404, 502 and 11105 of [`promise_check.py`](../repro/promises.md) |
+
+## The sum of the checks at 10d010e9
+
+**No run found a lost write, a wrong answer or a torn cut.** The nodes were processes on one machine, and shared three to six cores with their clients. Faults on three and five nodes were last dealt to commits ec4601f3 to 0eba7bc7, and the floods, the stories and 18 nodes to fb17be11 and its neighbours.
+[`promise_check.py`](../repro/README.md) made most of the runs, and really loses packets and unsynced writes. The join index was forced on, off and at random.
+The ids are those of [the whole list](../repro/promises.md). [The journal](promise-runs.md) has each run.
+
+| promise | result |
+| --- | --- |
+| **P4, P6, Q9, O18, O20** | **Broken on 18 nodes with six cores,** by cuts of 30 s and refused queries, and once O3. On three and five nodes they held, but for three runs on saturated cores, where writes stalled for up to 18 s |
+| **P9** | **Missed narrowly** on three cores: 4.1 s to an answer at p99 in a flood of queries, and just under 70% of the capacity in one of two floods of bulks |
+| O3 | One index needed an operator, having lost one disk and being younger than another's copy |
+| B1 to B4, P1 to P3, P5, P7, P8, W1 to W11, W13, W15, W17, W18, Q1 to Q8, Q10 to Q16, Q20 to Q25, M1 to M3, M6, M9, O1, O4, O7 to O10, O14 to O17, O19, O25 (format 4), O11 to O13, O29 to O32, N1, N2, N4, S1 to S8 | Held, some in only one fault or story |
+| The rest | Not checked |

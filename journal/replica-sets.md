@@ -77,3 +77,30 @@ We [first chose the ring](placement.md#the-first-layout-a-ring) because a dead n
 | sets | 10.6 | 17.3 | 44 | 81 |
 
 The median rises more on sets, as that count said it would. Three runs cannot tell the p99s apart, but they do not clear the sets either. If more runs agree, a small cluster should be one set, which is the ring.
+
+## The fine print at 10d010e9
+
+The settings are `number_of_shards` (default 1), `number_of_replicas` (2), `number_of_groups` (`auto`), `max_terms_count` (65,000) and
+`refresh_interval`. A shard refuses a filter of more than `max_terms_count` terms, but no SQL query fails for that: a join's
+keys and long `IN` lists go [in batches, or are checked outside the shard](key-explosion.md#long-in-lists).
+`refresh_interval` is accepted and changes nothing: `GET` sees a write at once, and SQL within about half a second.
+
+`number_of_groups`, from 1 to `number_of_shards`, is how many Raft groups the shards share. A group lies on a set of three nodes, a
+query asks one node of each set, and a bulk needs a log entry in each group, which only [concurrent bulks share](group-commit.md), so **give a small index in a large cluster one group**. On one-core nodes a
+group suits about 200,000 documents or 1,000 writes a second. `auto` knows nothing of the data to come, and so uses every node: it makes a group for
+each node, or, from twelve nodes of one or two cores, a group for each core of a set's node. Where the nodes make two or more whole sets, an index with at most 32 shards a set gets two groups a set. No group gets over 200 shards. `GET /{index}/_settings` shows what it chose as
+`current_groups`. The number cannot be changed later, except by copying the data to a new index. A backup keeps a chosen number, and `auto` as `auto`.
+
+`number_of_replicas`, from 0 to 63, counts a shard's replicas beyond the first. Three replicas vote, and the rest are [learners](learners.md): they serve
+queries, and no write or election waits for them. So more replicas give more queries a second, but writes still stop if two of a group's voters are away at once.
+`PUT /{index}/_settings` changes the number while the index is in use, and health is green once the new replicas are filled. Lowering it removes learners first, and
+below 2 it needs `?force=true`. When it is raised from 0 among three or more nodes, writes wait until the second replica is filled.
+
+OpenSearch's settings for its own storage, caches and searches (`codec`, `translog.*`, `max_result_window` and the like) are accepted and not kept.
+`routing` is refused: an id is unique in its index and alone decides the shard, so put a tenant's name into the id. Writing to an index creates it only if [a template](../docs/feeds.md) matches.
+
+Once `DELETE /{index}` has answered 200, no node takes a write to that index or begins an answer from it. That takes about a second,
+or 10 s if a node has just gone silent. If nodes out of reach hold a majority of some shard's replicas, it answers 503 after 20 s and names them.
+A node that has taken its name to a new address counts with them until its groups have admitted it, since its predecessor may only hang.
+The deletion then cannot be called off, and finishes by itself when they return, or after 63 s, when their write leases have lapsed. Until then the name cannot be created again, and
+requests that name it get 503, except on those nodes, which may still take writes.

@@ -83,3 +83,26 @@ Roles were written beside three fixes for users, and git joined them without a c
 
 2b570f3 also charged a bulk for the copies of its documents. That was left out: it halves the largest bulk that a node takes, to 50 MB with a heap of 1 GB, and the
 [admission of floods](bugs/43-floods-of-writes.md) was tuned without it. The copies lie in the heap's allowance outside the pool.
+
+## The fine print at 10d010e9
+
+Each node writes what passes through it to `audit/` in its data folder, one line of JSON for each event. Collect the files of all nodes.
+
+```json
+{"time":"2027-01-05T07:00:00.123456Z","node":"a","event":"denied","user":"ana","protocol":"http","address":"10.0.0.9:51234","request":"DELETE /orders","right":"admin","index":"orders"}
+```
+
+| file | `event` | has |
+| --- | --- | --- |
+| `access.log` | `login` | nothing more. Over HTTP there is one for each connection, not each request |
+| | `login_failed` | the `reason`. A name that is nobody's is left out, since it may be a mistyped password |
+| | `denied` | the `right` and the `index`, also where SQL said that it does not exist. Ten at most for one request. For a stranger, the `reason` |
+| `changes.log` | `change` | for users, roles, indices, mappings, aliases, settings and nodes: the `request`, its `status` and, if it succeeded and is under 16 KB, its `body`. Or the `sql` and its `sqlstate` |
+| `statements.log` | `statement` | only with `-Dcutline.audit=statements`: each query as it ends, with its constants but not its bound parameters |
+
+Passwords are written as `***`. Line breaks, control characters and all that is not ASCII are escaped, and a text is cut after about 4,000 characters. A file is rotated at
+`cutline.audit_file_size`, to `.1` and on to `.9`. Each rotates by itself, so a flood of wrong passwords pushes out no change.
+A user who sends a million changes can, even if they fail, so copy the files away as they grow.
+
+A line is written after its event and is not synced, so a crash can lose the last. If one cannot be written the request still succeeds, and
+`cutline_audit_lines_lost_total` rises. Writes of documents, and the fields that those add to a dynamic mapping, are not logged.

@@ -53,7 +53,7 @@ The refusal of roles among mixed builds has been seen only in that simulation.
 
 ## The tools under faults
 
-`--beside tools` runs the real commands, and [judges](../docs/promises.md#the-clients) them without the write history: their documents are numbered, so the right
+`--beside tools` runs the real commands, and [judges](../harness/README.md#the-clients) them without the write history: their documents are numbered, so the right
 contents are known. The tests of `import` use a real OpenSearch, which is too heavy here, so the check has a small stand-in with fixed documents.
 
 We broke the tools by hand in three ways, and one run caught each: a row that `load` and `import` drop, a backup with one statement for each index, and

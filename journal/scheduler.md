@@ -131,3 +131,23 @@ One run of 4c1e320, before the windows were narrowed for heavy floods and before
 - Light queries beside joins of 2,000,000 keys were only simulated.
 - An outage in which queries fail at once, or few are stuck, is not recognised. If it leaves a warm node over 2 s behind, queries are refused.
 - Planning, and encoding rows for a client, run on their own threads and not on the scheduler.
+
+## The thresholds at 10d010e9
+
+All query work on a node shares `cutline.cores` cores, in slices of 5 ms. Work that has had under 40 ms of CPU goes first, heavier work keeps
+a quarter as many threads as there are cores, and upkeep gets what is idle. On a full node merges and checkpoints wait for up to 60 s. A query that waits, for another node or for its client, has no core and no thread of the operating system.
+
+Each node lets in as many queries as keep the workers' queues for a core at a few milliseconds. The rest wait at the door, without a cut or memory, and are
+refused (SQLSTATE 53000, HTTP 429) if they have not begun within the session's [`cutline.max_queue_wait`](../docs/sql.md), or at once if the queue is
+clearly longer than that. Queries that usually run for over 250 ms, or take over 200 ms of CPU, have a queue of their own, and those that cost less than half as much as the ones ahead of them may pass.
+The first time that queries queue on a node that has just started, it begins them late and does not refuse them: for 10 s, and then until the queue has emptied, unless it is many seconds behind.
+It does the same after an outage in which more than eight of its queries were stuck for over 2 s.
+A client that is refused should back off, and not try another node at once: the limit is the cluster's. There is nothing to tune ([why](scheduler.md)).
+
+Once writes to an index queue, a node keeps about 0.7 s of them under way, and answers a bulk's further items for that index with 429. If those are fifteen sixteenths of the bulk, all of it gets 429,
+and nothing in it was applied. Up to 1 KB for an index, unless the bulk is made of such parts, and the first 16 bulks under way, are not refused in this way,
+and nothing is until 2 MB are under way ([why](write-floods.md)). Indices that are late together share those two allowances, and with `http_requests` two thirds full the 16 become 2.
+Single writes and bulks under 8 KB are also counted: once 1,024 are under way to an index, or to all that are late together, those for a shard that falls further behind get 429, down to 256.
+A write on a new connection also gets 429 if it has waited a second for a thread, and 256 more connections wait behind it.
+Writes and `GET`s to a shard that does not answer wait for up to 20 s. But when 4,096 requests wait at a node, or 1,024 and the shard has been silent for 5 s, or `http_requests` is two thirds full, further ones for that shard get 429 at once, so that
+others find room ([why](bugs/43-floods-of-writes.md)). Writes go before queries, so a flood of them gets queries refused. A replica that cannot keep up falls behind, which shows as yellow.

@@ -112,3 +112,27 @@ The trace showed two ordinary returns of a head, 0.7 s apart, each of which stop
 probed, but it did not probe those below it, so it came back with no reading of their clocks. That is older than the changes here, which only moved the
 seeds. Now it probes its branch for the last second of its wait, beside its deputy. In that seed no cut then got older than 500 ms, and
 `SlowNodeTest` has the story by itself.
+
+## The fine print at 10d010e9
+
+With the default three replicas:
+
+| what happens | what the cluster does | what you do |
+| --- | --- | --- |
+| A node dies, hangs or is cut off | Queries go to other replicas. Writes to the shards that it led wait under a second if only its process died, and otherwise 2 to 4 s. Once it has been back for 30 s, it gets its leads again. After `--rebuild-after` (60 s) its replicas are rebuilt on other nodes, if there are any without one. It may still hold a cut, so for up to 10 minutes every shard keeps the rows that are updated or deleted. A node gives that up sooner if half its spare disk goes, or after about 4 million writes for each GB of its heap. | Start it again, or forget it. |
+| The same, for an index with learners | If it was a voter, a learner takes its place after `--rebuild-after`, with nothing to copy. If it was a learner, writes do not wait. `_cat/shards` shows which replicas are learners. | The same. |
+| It returns with an empty or old disk | It neither votes nor answers from a replica until that has caught up. | Nothing. |
+| It was replaced under its name, and then wakes | It counts in no quorum of which its replacement has been part, and exits once it hears that its name is taken. | Nothing. |
+| It holds a shard's only replica, and returns at another address | After SIGTERM, while the metadata had a leader, the replica opens. Otherwise the disk may be a copy that lacks later writes, so it stays closed and red. So does one at the same address that is behind its last clean stop. A cluster of one is exempt. | Start the original at its address, or run `accept-data-loss`, which keeps all that is on this disk. A host name in `--advertise` can stay when the machine's address changes. |
+| Old disks take the metadata back | Every node stores the newest state. If one has a state that the metadata lacks, that serves nobody, and health is red. After a power cut the metadata waits up to 4.5 s to hear from the nodes that were up, and longer among over 250. | Start every node, and run `accept-metadata-loss`. If clients have changed both sides, the side of the node that you ask is kept. |
+| Two replicas of a group are lost or damaged | The third may have lagged, so the group stays red, and damaged files stay where they are. | Put a disk back, or see below. |
+| Every voter that had some write returns with an old disk | If a cut or a learner has held that write, the index [has lost writes](../docs/failures.md#lost-writes-and-damaged-files). It is red, and serves nothing. | Put the right disks back if you have them. Then run `accept-data-loss`. |
+| A node's clocks stop while it is paused, or its wall clock steps forward | The time that another clock has counted is added to its cuts' ages, and taken off its leases. Requests wait until those are renewed. A node that reaches no other for 4 s refuses SQL on indices, unless it is alone in its cluster. | Nothing. |
+| Every node loses power | A group resumes when **all** its replicas are back, as no disk can prove that it is not an old one. | Start every node. |
+| A node fails while an index is being created | Its groups are placed on other nodes, 20 s later if many nodes have fallen silent. But if the leader of the metadata has restarted since the creation, it cannot rule out that they once took writes. The index then stays red until every listed node has been heard from. | Bring the node back, delete the index, or see below. |
+| Two replicas of a group are away | Its writes fail after 20 s with 503, outcome unknown. Queries on its index read the last cut for up to `cutline.max_staleness`, and then fail. Other indices go on while the metadata has a majority. | Bring the nodes back, or see below. |
+| A node cannot reach the metadata's leader by any way, or the metadata has no majority | After 10 s the node's lease on queries lapses. SQL on any index, and `GET` of an index or its mapping, then fail with 503 or 58000, since the index may have been deleted. Writes, `GET` of documents and `_count` go on for 60 s wherever a group has its majority. Then its write lease lapses: they get 503 too, and so does every user but the first. | Bring the nodes back, or see below. |
+| A file is damaged | Checksums find it on opening or in a slow background pass. Once its group has a leader, or both other voters are intact and one has all that it had committed, the replica is moved to `damaged/` and rebuilt. Until then it counts as the one lost disk. An only replica stays red, with its files as they are. | Check the disk. |
+| A disk fills | Under 512 MB, the node hands its leads to replicas with more space. A leader with no such heir refuses writes under 256 MB. A replica that cannot write fails and is reopened. Under 8 MB the disk counts as failing. | Free space, or drain the node. |
+| A disk is slow, hangs or fails | Once syncs have taken over 0.5 s for 1.4 s, and four times as long as on the other voters, the node gives them its leads. So it does once an error of the disk has stopped one of its replicas. It gets none back until its disk has kept up for 30 s. A new index starts without it after a few seconds, if half of the nodes are left, and two for an index with replicas. If it writes nothing for `--rebuild-after`, its replicas are rebuilt on other nodes, as those of a dead node are. An only replica stays. | Mend the disk, or drain the node. |
+| Overload | Requests get 429, or SQLSTATE 53xxx, and were not applied. | Send them again later. |

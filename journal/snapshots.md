@@ -38,7 +38,7 @@ Amazon's SDK without its Netty client is 11 MB, and brings only Apache's HTTP cl
 
 ## Timings
 
-[The manual](../docs/snapshots.md#speed) has the figures, which are of cdba7ad3. One of its three runs had a p99 of 1.5 s during a snapshot. We guessed at the shared disk, since that run's idle restore was also the slowest.
+[The manual](#the-runs-beside-the-benchmark) has the figures, which are of cdba7ad3. One of its three runs had a p99 of 1.5 s during a snapshot. We guessed at the shared disk, since that run's idle restore was also the slowest.
 
 Three more runs, of fd5eced9 and with other seeds, made three snapshots in a row, and timed syncs and pauses. They did not find the cause, because joins were already slow before the first snapshot began:
 
@@ -50,3 +50,20 @@ Three more runs, of fd5eced9 and with other seeds, made three snapshots in a row
 
 No sync took 60 ms, which speaks against the disk. Nodes were still building projections after the warm-up of 45 s, and the first run's host was busy. The second run shows copies giving way to an overload.
 The script counted each restore three times in these runs, so its rates are divided by three here. The next attempt needs a longer warm-up and one seed.
+
+## The runs beside the benchmark
+
+`repro/snapshot_timing.py` copies everything again and again beside [the benchmark's](../docs/benchmark.md) 300 joins and 20,000 writes a second. These are three runs on `slice` (1.6 GB), with four nodes of six cores on one AMD EPYC.
+The nodes and the repository, a folder, shared one disk. The answers were not checked.
+
+| | MB/s for each node | joins' p99, ms |
+| --- | --- | --- |
+| in between | | 54, 106, 60 |
+| snapshot | 158, 155, 137 | 52, 78, **1,542** |
+| restore | 144, 140, 139 | 47, 122, 126 |
+
+So p99 does not always stay within 1.5 times its usual value. Nodes that joins had overloaded sent 36 MB/s and restored 74.
+Small files are slower too: with the 552 shards of `standard` on one node of three cores, 23 and 28 MB/s, while p99 rose from 31 ms to 54 and 45.
+
+With no load and no limit, a node sent 245 to 260 MB/s and restored 260 to 430, and a snapshot with nothing new took 0.4 s.
+One node that shared three busy cores with SeaweedFS sent 79 to 127 MB/s to it, and restored 198 to 334. Amazon's S3 and NFS were not tried.

@@ -33,3 +33,13 @@ options, that gave the same bytes, values and error codes as the jars of ba9da66
 
 **An update that changes nothing** is a `noop`, as in OpenSearch. Before, it raised the version, and the next external version got 409. Comparing the bytes would miss a
 source with spaces in it, so the merge compares each value that it replaces, until one differs. `1.0` and `1.00` count as different, which costs only a write.
+
+## The fine print at 10d010e9
+
+An update's `doc` is merged by path: objects merge key by key, and any other value replaces, `null` and arrays included. `{"o.g": 1}` and `{"o": {"g": 1}}` name the
+same path, and the document keeps its own spelling. `{"o": null}` clears both, if the mapping has the object `o`.
+
+- A dotted name cannot reach into an array of objects, and an update may not give one path two values. Both get 400.
+- Unmapped keys such as `"example.com"` and `"example.com.au"` stand side by side, if the shorter holds or gets a string, number or boolean. Otherwise a `null`, `[]` or array of objects
+  for the shorter may be meant to replace the longer, and gets 400 unless the update names that too. In an object that is mapped with `{"enabled": false}` they always stand side by side.
+- An update that changes nothing answers `"result": "noop"` and leaves the version as it is, unless it says `"detect_noop": false`.

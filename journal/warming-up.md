@@ -3,7 +3,7 @@
 ## The problem
 
 [The drill](cold-start.md) warmed a node on made-up joins, eight of eleven of which mirrored the benchmark, and did nothing after a restart. The aim: at 300 joins a second, after a first load and after a restart of
-all nodes, a p99 of at most 1 s in the first 10 s and within twice the warm one from 20 s on, on any schema. To see that at all we first wrote [another schema](../docs/benchmark.md#other-schemas), `rides`.
+all nodes, a p99 of at most 1 s in the first 10 s and within twice the warm one from 20 s on, on any schema. To see that at all we first wrote [another schema](../harness/README.md#other-schemas), `rides`.
 
 All figures are from six virtual machines of 4 cores and a seventh for the client, with 3 GB heaps, beside 20,000 writes a second and with the cache off. **Each is one run**, the machines' speed drifted, and the scheduler and the
 door for queries arrived between the older runs and the newer. The reference set-up has [its own figures](../docs/performance.md), in which a first load is 0.2 to 0.4 s worse than it was with the drill. [Raw lines](../results/warming-up.txt).

@@ -107,3 +107,30 @@ Each absence of a node of over 63 s adds one entry to the metadata's log. Each r
 - A group that is frozen by a needless override, during an election, stays frozen for the whole wait.
 - The quicker way for users judges by the present groups. Cut-off nodes that were a quorum of a group that has since moved or gone can vouch for each other until their leases lapse. They can serve no document and no query, but they do show such a user the health.
 - A leader without its lease does not hand over. One that reaches a follower which reaches the metadata gets its grants by a [detour](slow-nodes.md).
+
+## The fine print at 10d010e9
+
+Use these only when the missing nodes are gone for good, or cannot be waited for. **Both can lose acknowledged work.** The first
+is refused while the metadata has a leader that serves. If both are needed, the metadata comes first. Neither gives up an intact replica on a node that is up.
+It waits 15 s for that replica to open, and then fails with 503, names the node and changes nothing. To go on without such a node, stop it first.
+
+```sh
+bin/cutline admin accept-metadata-loss --http HOST:9240
+bin/cutline admin accept-data-loss INDEX --http HOST:9240
+```
+
+The first command lets the metadata go on with the voters that are up, from the newest state that any node in reach has stored. So start every node that you can first. An index or a field that none of them knows is forgotten, and an index whose deletion they all missed comes back without its data. **It [suspends](../docs/security.md#after-a-loss-of-metadata) every role, and every user but the first,** which takes 63 s in a secured cluster. The shards keep a forgotten field and go on checking writes against it, so it can
+be added again only with its old type. So adding a field needs a leader in each of the index's groups. The second
+does the same for an index's leaderless groups, where learners make up for lost voters, and **a group with no replica up starts empty**. Cuts from before are then void for
+that index. Either answers 409 if what it saw went out of date before it could act: look at the health again before you repeat it. Nodes that return later drop what they held of those groups and are refilled. Each group of the index holds an election, and its `_primary_term` jumps by about a million or more, so no condition on a lost version is met.
+
+If one voter is left, take the lost nodes out of its `--seeds` before it next starts. Otherwise it waits for them, answers 503, and names them in its log.
+
+**No write that is sent after `accept-data-loss` has succeeded is lost to it,** even if the nodes that it gives up still run. It first freezes the groups that lose a replica, and waits until those nodes' write leases have lapsed.
+That takes up to 63 s from when they were last heard, or from when `accept-metadata-loss` gave the metadata a leader. If one returns meanwhile, the command fails with 503 and gives up nothing. If the node that runs it dies, the groups thaw after 93 s.
+After an answer of "may still take effect", or none, look at the health once the metadata has a leader, and repeat the command if the index is red.
+
+A replica that the cluster goes on without, and that may be the only copy of some writes, is not deleted: one that the metadata has forgotten, a damaged one, or one whose log is longer than its group's. It is moved to `forgotten/` in its data folder, with a warning in the log, and is yours to remove.
+A node keeps an empty file in `left/` for each group that was moved from it or replaced. If the metadata goes back to before that group started, the index stays red until `accept-data-loss`, and does not open empty.
+
+A [deletion](../docs/documents.md#indices) that waits for lost nodes keeps health yellow, and is named among its problems. It finishes by itself when their write leases have lapsed. `accept-data-loss` on that index only waits for that.

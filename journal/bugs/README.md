@@ -1,7 +1,7 @@
 # Bugs, by the rule that each broke
 
 Each entry says how a bug showed, its cause, the fix, its test and its cost. Those with numbers were found by a check of f5f98ea or while fixing its findings,
-and `repro/run_all` takes those numbers. The ones that are still open are among the [known issues](../../README.md#known-issues).
+and `repro/run_all` takes those numbers. The ones that are still open are among the [known issues](../../docs/limits.md#known-issues).
 
 Three entries look across many of them: [what deletes data](../what-deletes-data.md), [the refused work](../refused-work.md) and [what the fixes cost](../what-the-fixes-cost.md).
 

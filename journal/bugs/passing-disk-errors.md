@@ -6,7 +6,7 @@
 So groups fell silent in turn, and for seconds no round had all the indices of a query.
 
 **Fix.** An error that stops a replica counts against the disk for 10 s, as a sync of 1.4 s would ([`OwnDisk`](../../net/src/main/java/io/cutline/net/health/OwnDisk.java)). So the node gives up all its leads at the first error, as it does
-[for a slow disk](../../docs/operations.md#failures), and gets none back for 30 s more. Where the other voters' disks err too, no lead moves. A damaged file does not count.
+[for a slow disk](../../docs/failures.md), and gets none back for 30 s more. Where the other voters' disks err too, no lead moves. A damaged file does not count.
 
 **Tests.** `DamageTest.anErrorThatStopsAReplica…` failed without the fix. `OwnDiskTest` has one disk that errs, and three.
 
