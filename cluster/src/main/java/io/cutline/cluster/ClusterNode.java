@@ -3,6 +3,7 @@ package io.cutline.cluster;
 import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.admin.MetadataRescue;
 import io.cutline.cluster.admin.StatusCollector;
+import io.cutline.cluster.admin.Upgrade;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.data.LedgerChecks;
@@ -83,6 +84,7 @@ public final class ClusterNode implements AutoCloseable {
     private final ReplicaManager replicaManager;
     private final Histories histories;
     private final ClusterAdmin admin;
+    private final Upgrade upgrade;
     private final SnapshotHost snapshots;
     private final CompletableFuture<String> mustRestart = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -167,6 +169,8 @@ public final class ClusterNode implements AutoCloseable {
                 folder,
                 new NodeDuties(config.name(), discovery, catalog, metadata, data, stored, histories, snapshots),
                 new StartCheck(self, catalog, folder, stored::onDisk)));
+        StatusCollector statusCollector = new StatusCollector(transport, scheduler);
+        upgrade = new Upgrade(transport, transport.level(), folder, catalog::syncPatiently, statusCollector);
         admin = own(new ClusterAdmin(
                 catalog,
                 new MetadataRescue(
@@ -177,7 +181,7 @@ public final class ClusterNode implements AutoCloseable {
                         config.writeLease(),
                         config.tls().isPresent()),
                 new ReplicaCalls(transport),
-                new StatusCollector(transport, scheduler),
+                statusCollector,
                 documents,
                 config.writeLease()));
         meters.gauge("cutline.metadata.version", catalog, client ->
@@ -319,6 +323,10 @@ public final class ClusterNode implements AutoCloseable {
 
     public SnapshotHost snapshots() {
         return snapshots;
+    }
+
+    public Upgrade upgrade() {
+        return upgrade;
     }
 
     public ClusterAdmin admin() {

@@ -1,6 +1,7 @@
 package io.cutline.raft;
 
 import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.WireLevel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -10,11 +11,11 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.IOUtils;
 
-/** A small file that holds one record, with a format version and a checksum. A crash leaves the old record or the new. */
+/**
+ * A small file that holds one record, with a checksum and a format, which is the {@link WireLevel} that it was written at. A crash
+ * leaves the old record or the new.
+ */
 public final class CheckedFile {
-    /** Stands for the whole data folder, logs and segments included: a node reads its identity file before anything else. */
-    public static final int FORMAT_VERSION = 6;
-
     private static final int OLDEST_READABLE = 4;
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -22,12 +23,16 @@ public final class CheckedFile {
     private CheckedFile() {}
 
     public static <T> void write(Path file, Class<T> type, T value) throws IOException {
+        write(file, type, value, WireLevel.ofProcess().inForce());
+    }
+
+    public static <T> void write(Path file, Class<T> type, T value, int format) throws IOException {
         byte[] body = Codec.of(type).encode(value);
         replace(
                 file,
                 ByteBuffer.allocate(HEADER_BYTES + body.length)
-                        .putInt(checksum(FORMAT_VERSION, body))
-                        .putInt(FORMAT_VERSION)
+                        .putInt(checksum(format, body))
+                        .putInt(format)
                         .put(body)
                         .array());
     }
@@ -51,14 +56,12 @@ public final class CheckedFile {
         }
     }
 
-    /** Whether the file is there, sound, and of this build's format, which older builds refuse. */
-    public static boolean isCurrent(Path file) throws IOException {
+    /** 0 if the file is missing or damaged. */
+    public static int formatOf(Path file) throws IOException {
         try {
-            return contentsOf(file)
-                    .filter(contents -> contents.version() == FORMAT_VERSION)
-                    .isPresent();
+            return contentsOf(file).map(Contents::version).orElse(0);
         } catch (CorruptReplicaException damaged) {
-            return false;
+            return 0;
         }
     }
 
@@ -79,11 +82,11 @@ public final class CheckedFile {
         if (checksum != checksum(version, body)) {
             throw new CorruptReplicaException(file + " does not match its checksum", null);
         }
-        if (version < OLDEST_READABLE || version > FORMAT_VERSION) {
+        if (version < OLDEST_READABLE || version > WireLevel.NEWEST) {
             throw new IOException(
                     ("%s has format %d, and this version of Cutline reads only formats %d to %d. Nothing was changed. "
                                     + "Run the version that wrote it; `cutline backup` there and `cutline restore` here move the indices")
-                            .formatted(file, version, OLDEST_READABLE, FORMAT_VERSION));
+                            .formatted(file, version, OLDEST_READABLE, WireLevel.NEWEST));
         }
         return Optional.of(new Contents(version, body));
     }

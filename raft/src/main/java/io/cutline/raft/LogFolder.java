@@ -143,9 +143,13 @@ final class LogFolder {
         IOUtils.fsync(current, true);
     }
 
-    /** The file of voters is given this build's format only after that, and so says that there must be a mark. */
+    /** The file of voters is given format 6 or a later one only once there is a mark. */
+    private boolean mustHaveMark() throws IOException {
+        return CheckedFile.formatOf(votersFile) >= 6;
+    }
+
     private void establishMark() throws IOException {
-        boolean older = Files.exists(votersFile) && !CheckedFile.isCurrent(votersFile);
+        boolean older = Files.exists(votersFile) && !mustHaveMark();
         if (older || !commitMark.wasFound()) {
             commitMark.establish();
         }
@@ -228,7 +232,7 @@ final class LogFolder {
             if (tail.filter(LogSegment.Contents::damaged).isPresent()) {
                 throw corrupt("it has a flaw after entry " + end + ", and no mark of how far it was committed");
             }
-            if (CheckedFile.isCurrent(votersFile)) {
+            if (mustHaveMark()) {
                 throw corrupt("it has lost the mark of how far it was committed");
             }
         }

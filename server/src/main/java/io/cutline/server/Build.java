@@ -1,7 +1,7 @@
 package io.cutline.server;
 
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.transport.NettyTransport;
-import io.cutline.raft.CheckedFile;
 import picocli.CommandLine;
 
 /** Which build this is, for {@code --version} and {@code GET /}. */
@@ -18,7 +18,8 @@ public final class Build implements CommandLine.IVersionProvider {
     public String[] getVersion() {
         return new String[] {
             "Cutline %s, commit %s".formatted(VERSION, commit()),
-            "wire version %d, format version %d".formatted(NettyTransport.WIRE_VERSION, CheckedFile.FORMAT_VERSION)
+            "wire version %d, format version %d, wire levels %d to %d"
+                    .formatted(NettyTransport.WIRE_VERSION, WireLevel.NEWEST, WireLevel.OLDEST, WireLevel.NEWEST)
         };
     }
 }

@@ -167,6 +167,7 @@ class SecurityTest {
                 "POST /_cluster/_accept_metadata_loss",
                 "POST /_cluster/_rejoin",
                 "POST /_cluster/_confirm_alone",
+                "POST /_cluster/_finish_upgrade",
                 "GET /_security/user",
                 "PUT /_security/user/owner",
                 "DELETE /_security/user/reader");

@@ -1,6 +1,8 @@
 package io.cutline.cluster.admin;
 
+import com.google.common.collect.Maps;
 import io.cutline.cluster.placement.InitialPlacement;
+import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
 import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
@@ -11,8 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Turns a survey into the cluster's health. */
@@ -54,9 +55,8 @@ final class Diagnosis {
         return new Health(
                 status,
                 state,
-                survey.reports().keySet().stream()
-                        .filter(state.nodes()::containsKey)
-                        .collect(Collectors.toCollection(TreeSet::new)),
+                new TreeMap<>(Maps.transformValues(
+                        Maps.filterKeys(survey.reports(), state.nodes()::containsKey), NodeReport::newestLevel)),
                 survey.leader(state.metadata()),
                 List.copyOf(replicas),
                 Stream.concat(fatal.stream(), lesser.stream()).toList());

@@ -338,6 +338,7 @@ public final class Discovery implements AutoCloseable {
         metItsCluster = metItsCluster || !peers.isEmpty();
         greetings.hear(peers, thread.nanoTime());
         for (Hello peer : peers) {
+            transport.level().raiseTo(peer.level());
             if (roster.map(peer::sharesHistoryWith).orElse(true)) {
                 addressBook.greetedBy(peer);
                 peer.roster().ifPresent(this::adopt);
@@ -350,10 +351,24 @@ public final class Discovery implements AutoCloseable {
                     founded.cluster(),
                     founded.group().members());
             adopt(founded);
+            if (roster.isPresent()) {
+                transport.level().raiseTo(transport.level().newest());
+            }
         });
-        if (!checked) {
+        if (!checked && !mayBeAheadOfItsCluster(round)) {
             check(round);
         }
+    }
+
+    /** If the others still speak an earlier version, they will not have this node. Its folder must then stay one that their build opens. */
+    private boolean mayBeAheadOfItsCluster(DiscoveryRound round) {
+        boolean mayYetBeRefused =
+                !round.everySeedAnswered() && thread.nanoTime() - startNanos < COMPLAIN_EVERY.toNanos();
+        return !folder.isStamped() && !metItsCluster && (mayYetBeRefused || hasSeedOfOtherVersion());
+    }
+
+    private boolean hasSeedOfOtherVersion() {
+        return silentSeeds.values().stream().anyMatch(why -> why.contains(NettyTransport.OTHER_VERSION));
     }
 
     private void check(DiscoveryRound round) {
@@ -458,6 +473,10 @@ public final class Discovery implements AutoCloseable {
                     silence());
         } else if (awaitsConfirmation) {
             doubt().ifPresent(why -> LOG.warn("Waiting, since {}", why));
+        } else if (!metItsCluster && hasSeedOfOtherVersion()) {
+            LOG.warn(
+                    "This build cannot join the seeds' build. Go back to theirs, or stop every node and start all with one.{}",
+                    silence());
         } else if (successors().isEmpty()) {
             LOG.warn(
                     "Still waiting for {}.{}",
@@ -490,7 +509,8 @@ public final class Discovery implements AutoCloseable {
                 addressBook.claimedBy(voters),
                 leader.get().isPresent(),
                 self.http(),
-                newcomers.count(thread.nanoTime()));
+                newcomers.count(thread.nanoTime()),
+                transport.level().inForce());
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param votersAt the addresses from which the metadata's voters have greeted it, which may be newer than any roster's
  * @param led whether it is in touch with a leader of the metadata
  * @param newcomers how many nodes with empty folders have lately greeted it
+ * @param level the wire level in force for it
  */
 record Hello(
         String name,
@@ -27,7 +28,8 @@ record Hello(
         @Added(tag = 2, skippable = true) List<String> votersAt,
         @Added(tag = 6, skippable = true) boolean led,
         @Added(tag = 7, skippable = true) String http,
-        @Added(tag = 8, skippable = true) int newcomers) {
+        @Added(tag = 8, skippable = true) int newcomers,
+        @Added(tag = 20, skippable = true) int level) {
     boolean sharesHistoryWith(Roster other) {
         return roster.filter(other::sharesHistoryWith).isPresent();
     }

@@ -1,5 +1,6 @@
 package io.cutline.cluster.disk;
 
+import io.cutline.core.wire.WireLevel;
 import io.cutline.raft.CheckedFile;
 import io.cutline.raft.CorruptReplicaException;
 import java.io.IOException;
@@ -54,10 +55,15 @@ public final class DataFolder implements AutoCloseable {
     private final Lock lock;
     private final List<Path> identityFiles;
     private final Object identityLock = new Object();
-    private volatile boolean stamped;
+    private final WireLevel level;
+
+    /** That of the identity files, which stands for the whole folder: a node reads them before anything else. */
+    private volatile int format;
+
     private boolean closed;
 
-    private DataFolder(Path root, String node, Lock lock) {
+    private DataFolder(Path root, String node, Lock lock, WireLevel level) {
+        this.level = level;
         this.root = root;
         this.node = node;
         this.lock = lock;
@@ -66,7 +72,12 @@ public final class DataFolder implements AutoCloseable {
 
     /** Creates the folder if need be. The message of what it throws is for the operator. */
     public static DataFolder open(Path root, String node) throws IOException {
-        DataFolder folder = new DataFolder(root, node, lock(root));
+        return open(root, node, WireLevel.ofProcess());
+    }
+
+    /** @param level is raised to the folder's format */
+    public static DataFolder open(Path root, String node, WireLevel level) throws IOException {
+        DataFolder folder = new DataFolder(root, node, lock(root), level);
         try {
             folder.claim();
             return folder;
@@ -95,6 +106,10 @@ public final class DataFolder implements AutoCloseable {
     private void claim() throws IOException {
         // First, so that a folder of another format is refused as it was found.
         Optional<Identity> identity = identity();
+        int first = CheckedFile.formatOf(identityFiles.getFirst());
+        int spare = CheckedFile.formatOf(identityFiles.getLast());
+        format = Math.min(first, spare);
+        level.raiseTo(Math.max(first, spare));
         if (identity.isEmpty()) {
             requireNothingInTheWay();
         }
@@ -108,11 +123,10 @@ public final class DataFolder implements AutoCloseable {
                 throw refusal("holds replicas, but not the file that says whose they are");
             }
             vouch();
-            write(new Identity(node, Optional.empty()));
+            write(Optional.empty(), level.inForce());
         } else if (!identity.get().node().equals(node)) {
             throw refusal("belongs to node " + identity.get().node() + ", not to " + node);
         }
-        stamped = CheckedFile.isCurrent(identityFiles.getFirst()) && CheckedFile.isCurrent(identityFiles.getLast());
         for (Path left : children(root.resolve("trash"))) {
             IOUtils.rm(left);
         }
@@ -166,25 +180,31 @@ public final class DataFolder implements AutoCloseable {
         return Optional.empty();
     }
 
-    private void write(Identity identity) throws IOException {
+    private void write(Optional<Roster> roster, int leastFormat) throws IOException {
         synchronized (identityLock) {
+            int next = Math.max(format, leastFormat);
             for (Path file : identityFiles) {
-                CheckedFile.write(file, Identity.class, identity);
+                CheckedFile.write(file, Identity.class, new Identity(node, roster), next);
             }
-            stamped = true;
+            format = next;
         }
     }
 
-    /** Whether the folder has this build's format. Until then the older build that wrote it can still open it. */
+    /** Whether the folder has a format that this build writes. Until then the older build that wrote it can still open it. */
     public boolean isStamped() {
-        return stamped;
+        return format >= WireLevel.OLDEST;
     }
 
-    /** Makes older builds refuse the folder. It comes before anything is stored that they would misread. */
+    /** Makes builds that lack the level in force refuse the folder. It comes before anything is stored that they would misread. */
     public void stamp() throws IOException {
-        if (!stamped) {
+        stamp(level.inForce());
+    }
+
+    /** Likewise, for a level that every member knows. It is in force from the next start, if not sooner. */
+    public void stamp(int coming) throws IOException {
+        if (format < coming) {
             synchronized (identityLock) {
-                write(new Identity(node, readRoster()));
+                write(readRoster(), coming);
             }
         }
     }
@@ -223,7 +243,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public void writeRoster(Roster roster) throws IOException {
-        write(new Identity(node, Optional.of(roster)));
+        write(Optional.of(roster), level.inForce());
     }
 
     /** Does in a small way what a log does, so it takes as long, and fails or hangs with it. The lock keeps it from a folder that was closed. */

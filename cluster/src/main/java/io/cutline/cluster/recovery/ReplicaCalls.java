@@ -4,6 +4,7 @@ import io.cutline.cluster.meta.LossPlan;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.Doubt;
 import io.cutline.raft.RaftReplica;
 import java.time.Duration;
@@ -21,13 +22,21 @@ public final class ReplicaCalls {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration FORCE_TIMEOUT = Duration.ofSeconds(30);
 
-    /** {@code stateVersion} is that of the newest state that the node has seen. */
+    /**
+     * @param stateVersion that of the newest state that the node has seen
+     * @param newestLevel the highest {@link WireLevel} that its build knows
+     */
     public record NodeReport(
             long stateVersion,
             Map<UUID, ReplicaReport> replicas,
-            @Added(tag = 6, skippable = true) List<Doubt> doubts) {
+            @Added(tag = 6, skippable = true) List<Doubt> doubts,
+            @Added(tag = 20, skippable = true) int newestLevel) {
+        public NodeReport {
+            newestLevel = Math.max(newestLevel, WireLevel.OLDEST);
+        }
+
         public NodeReport(long stateVersion, Map<UUID, ReplicaReport> replicas) {
-            this(stateVersion, replicas, List.of());
+            this(stateVersion, replicas, List.of(), WireLevel.NEWEST);
         }
     }
 

@@ -7,6 +7,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.state.Doubt;
 import java.io.IOException;
@@ -194,8 +195,8 @@ public final class ReplicaManager implements AutoCloseable {
                         .map(replica ->
                                 replica.getValue().report().thenAccept(report -> reports.put(replica.getKey(), report)))
                         .toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ ->
-                        new ReplicaCalls.NodeReport(context.metadata().state().version(), reports, duties.doubts()));
+                .thenApply(_ -> new ReplicaCalls.NodeReport(
+                        context.metadata().state().version(), reports, duties.doubts(), WireLevel.NEWEST));
     }
 
     private void scrubAfter(UUID last) {

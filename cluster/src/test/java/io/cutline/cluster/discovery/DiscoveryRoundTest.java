@@ -84,6 +84,7 @@ class DiscoveryRoundTest {
                 List.of(),
                 false,
                 "",
+                0,
                 0);
     }
 
@@ -99,6 +100,7 @@ class DiscoveryRoundTest {
                 List.of(),
                 false,
                 "",
+                0,
                 0);
     }
 }

@@ -64,6 +64,16 @@ class GreetingTurnsTest {
 
     private static Hello hello(String name, Optional<Roster> roster, int newcomers) {
         return new Hello(
-                name, UUID.randomUUID(), name + ":1", roster, false, Optional.empty(), List.of(), false, "", newcomers);
+                name,
+                UUID.randomUUID(),
+                name + ":1",
+                roster,
+                false,
+                Optional.empty(),
+                List.of(),
+                false,
+                "",
+                newcomers,
+                0);
     }
 }

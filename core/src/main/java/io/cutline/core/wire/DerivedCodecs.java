@@ -62,10 +62,12 @@ final class DerivedCodecs {
     /** Derives on first use, so that a type may contain itself. */
     private static final class Deferred implements Codec<Object> {
         private final Class<?> type;
+        private final int since;
         private volatile Codec<Object> derived;
 
         Deferred(Class<?> type) {
             this.type = type;
+            since = WireLevel.of(type);
         }
 
         private Codec<Object> derived() {
@@ -77,6 +79,9 @@ final class DerivedCodecs {
 
         @Override
         public void write(WireOut out, Object value) {
+            if (since > WireLevel.OLDEST) {
+                WireLevel.require(since, type.getSimpleName());
+            }
             derived().write(out, value);
         }
 

@@ -11,6 +11,7 @@ final class EnumCodec<E extends Enum<E>> implements Codec<E> {
     private final Class<E> type;
     private final Map<E, Integer> tags;
     private final Object[] byTag;
+    private final int[] sinceByTag;
 
     EnumCodec(Class<E> type) {
         this.type = type;
@@ -19,11 +20,15 @@ final class EnumCodec<E extends Enum<E>> implements Codec<E> {
         constants.forEach((tag, field) -> tags.put(Enum.valueOf(type, field.getName()), tag));
         byTag = new Object[Collections.max(tags.values()) + 1];
         tags.forEach((constant, tag) -> byTag[tag] = constant);
+        sinceByTag = new int[byTag.length];
+        constants.forEach((tag, field) -> sinceByTag[tag] = WireLevel.of(field));
     }
 
     @Override
     public void write(WireOut out, E value) {
-        out.writeCount(tags.get(value));
+        int tag = tags.get(value);
+        WireLevel.require(sinceByTag[tag], value.name());
+        out.writeCount(tag);
     }
 
     @Override

@@ -44,7 +44,11 @@ final class RecordCodec implements Codec<Object> {
     /** {@code position} is among the constructor's parameters. */
     private record Field(int position, Method accessor, Codec<Object> codec) {}
 
-    private record AddedField(int tag, boolean skippable, Field field, Object empty) {}
+    private record AddedField(int tag, boolean skippable, int since, Field field, Object empty) {
+        boolean isWritten(Object content, int level) {
+            return !isEmpty(content) && !(skippable && since > level);
+        }
+    }
 
     private final Class<?> type;
     private final Field[] original;
@@ -69,7 +73,9 @@ final class RecordCodec implements Codec<Object> {
                                 .formatted(component.getName(), type.getName()));
             } else {
                 Object empty = field.codec().decode(new byte[1]);
-                byTag.put(mark.tag(), new AddedField(mark.tag(), mark.skippable(), field, empty));
+                byTag.put(
+                        mark.tag(),
+                        new AddedField(mark.tag(), mark.skippable(), WireLevel.of(component), field, empty));
             }
         }
         original = inOrder.toArray(Field[]::new);
@@ -82,9 +88,11 @@ final class RecordCodec implements Codec<Object> {
     @Override
     public void write(WireOut out, Object value) {
         try {
+            // Read once, since it may rise between counting the fields and writing them.
+            int level = WireLevel.ofProcess().inForce();
             int present = 0;
             for (AddedField each : added) {
-                present += isEmpty(each.field().accessor().invoke(value)) ? 0 : 1;
+                present += each.isWritten(each.field().accessor().invoke(value), level) ? 1 : 0;
             }
             out.writeCount(2 * original.length + (present > 0 ? 1 : 0));
             for (Field field : original) {
@@ -92,17 +100,18 @@ final class RecordCodec implements Codec<Object> {
             }
             if (present > 0) {
                 out.writeCount(present);
-                writeAdded(out, value);
+                writeAdded(out, value, level);
             }
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }
     }
 
-    private void writeAdded(WireOut out, Object value) throws ReflectiveOperationException {
+    private void writeAdded(WireOut out, Object value, int level) throws ReflectiveOperationException {
         for (AddedField each : added) {
             Object content = each.field().accessor().invoke(value);
-            if (!isEmpty(content)) {
+            if (each.isWritten(content, level)) {
+                WireLevel.require(each.since(), each.field().accessor().getName());
                 out.writeCount(each.tag());
                 out.writeBoolean(each.skippable());
                 out.writeBytes(each.field().codec().encode(content));

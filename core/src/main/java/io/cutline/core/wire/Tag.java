@@ -8,7 +8,7 @@ import java.lang.annotation.Target;
 /**
  * The number that stands for an enum constant, or for a case of a sealed type, in messages and files.
  *
- * <p>A new constant or case may go anywhere in the source. Give it a number that its type has never used, and run
+ * <p>A new constant or case may go anywhere in the source. Give it a number that its type has never used and a {@link Since}, and run
  * {@code bin/schema}. A build that meets a tag which it does not know refuses the value.
  */
 @Retention(RetentionPolicy.RUNTIME)

@@ -66,6 +66,10 @@ public final class WireIn {
         position += length;
     }
 
+    public boolean hasMore() {
+        return position < bytes.length;
+    }
+
     int position() {
         return position;
     }

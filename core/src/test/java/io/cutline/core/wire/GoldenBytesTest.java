@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-/** These bytes are on users' disks. If a test here fails, mend the code, or raise the wire and the disk version. */
+/** These bytes are on users' disks. If a test here fails, mend the code, or keep these bytes below a new wire level. */
 class GoldenBytesTest {
     private static final HexFormat HEX = HexFormat.of();
 

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
  * How the cluster was at some time after it was asked.
  *
  * @param state the metadata that the rest was judged against
- * @param answering the nodes that answered
+ * @param newestLevels for each node that answered, the highest wire level that its build knows
  * @param metadataLeader the node that leads the metadata, which also assembles cuts
  * @param replicas one for each replica that each shard has or should have, by index and shard
  * @param problems in plain words, what keeps the status from being green
@@ -20,10 +20,14 @@ import java.util.stream.Collectors;
 public record Health(
         Status status,
         ClusterState state,
-        Set<String> answering,
+        Map<String, Integer> newestLevels,
         Optional<String> metadataLeader,
         List<Replica> replicas,
         List<String> problems) {
+    public Set<String> answering() {
+        return newestLevels.keySet();
+    }
+
     /**
      * A draining node is stopped when this reaches 0. So its replica of the metadata counts too, and it does not matter whether the
      * node has answered.

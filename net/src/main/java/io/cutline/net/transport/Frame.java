@@ -6,6 +6,7 @@ import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Tag;
 import io.cutline.core.wire.WireIn;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.core.wire.WireOut;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -17,12 +18,15 @@ import java.util.function.Consumer;
 
 /** The header of a message on a connection. On the wire: a length, this header, then the request or reply, if any. */
 sealed interface Frame {
-    /** Raised when a message changes in a way that an older build could misread, or could not do without. A new tag or added field alone is no such change. */
+    /** Raised only for a change that no {@link WireLevel} can bridge, since it costs users a full stop. */
     int WIRE_VERSION = 7;
 
     int MAX_BYTES = 512 << 20;
 
-    /** The caller's first frame. Its bytes are the same in every version, so that any version can refuse it. */
+    /**
+     * The caller's first frame. Its bytes are the same in every version, so that any version can refuse it. The newest level of the
+     * caller's build follows, unless that is the oldest.
+     */
     @Tag(0)
     record Hello(int version, String from, Optional<String> to, Rpc.Lane lane) implements Frame {
         public static final Codec<Hello> CODEC = new Codec<>() {
@@ -66,19 +70,28 @@ sealed interface Frame {
     @Tag(2)
     record Welcome(@Added(tag = 10) long clock) implements Frame {}
 
-    /** It names the cluster and the history of its metadata each time, because a node may join one after it has connected. */
+    /**
+     * It names the cluster and the history of its metadata each time, because a node may join one after it has connected.
+     *
+     * @param level the one in force for the caller, as {@link #told}
+     */
     @Tag(3)
     record Request(
             long id,
             Optional<UUID> cluster,
             String rpc,
-            @Added(tag = 6) long history) implements Frame {}
+            @Added(tag = 6) long history,
+            @Added(tag = 7) int level) implements Frame {}
 
     @Tag(4)
     record Cancel(long id) implements Frame {}
 
+    /** @param level as in a request, but only for a caller that has named the cluster */
     @Tag(5)
-    record Reply(long id, @Added(tag = 10) long nanos) implements Frame {}
+    record Reply(
+            long id,
+            @Added(tag = 10) long nanos,
+            @Added(tag = 7) int level) implements Frame {}
 
     @Tag(6)
     record Failure(long id, ErrorCode code, String message) implements Frame {}
@@ -90,6 +103,12 @@ sealed interface Frame {
     /** Sent by the caller on a quiet connection, and echoed. */
     @Tag(8)
     record Ping() implements Frame {}
+
+    /** The oldest level goes unsaid, so a build that knows of no levels reads just the frames that are meant for it. */
+    static int told(WireLevel level) {
+        int inForce = level.inForce();
+        return inForce == WireLevel.OLDEST ? 0 : inForce;
+    }
 
     static Frame read(WireIn in) {
         return Codec.of(Frame.class).read(in);

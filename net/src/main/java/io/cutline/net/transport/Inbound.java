@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.WireIn;
+import io.cutline.core.wire.WireLevel;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -31,6 +32,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     private final Map<Rpc.Lane, EventLoopGroup> threads;
     private final Map<Long, CompletableFuture<?>> running = new ConcurrentHashMap<>();
     private volatile String peer;
+    private volatile int peersNewestLevel;
     private ChannelWriter channelWriter;
     private Strangers.Visit visit;
     /** When a whole message last came, or the caller was last reassured. */
@@ -55,7 +57,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         Channel channel = context.channel();
         WireIn in = new WireIn(ByteBufUtil.getBytes(bytes));
         switch (Frame.read(in)) {
-            case Frame.Hello hello when peer == null -> greet(channel, hello);
+            case Frame.Hello hello when peer == null -> greet(channel, hello, in);
             case Frame.Request request when peer != null -> dispatch(channel, request, in);
             case Frame.Cancel(long id) ->
                 Optional.ofNullable(running.remove(id)).ifPresent(call -> call.cancel(false));
@@ -73,16 +75,15 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    private void greet(Channel channel, Frame.Hello hello) {
+    private void greet(Channel channel, Frame.Hello hello, WireIn body) {
         if (hello.version() != Frame.WIRE_VERSION) {
-            services.reportOtherVersion(hello);
-            refuse(
-                    channel,
-                    "it speaks version %d of the protocol, not %d".formatted(Frame.WIRE_VERSION, hello.version()));
+            services.reportOtherBuild(hello.from(), speaks(hello.version(), Frame.WIRE_VERSION));
+            refuse(channel, speaks(Frame.WIRE_VERSION, hello.version()));
         } else if (!hello.to().orElse(self).equals(self)) {
             refuse(channel, "node " + self + " is at its address");
         } else {
             peer = hello.from();
+            peersNewestLevel = body.hasMore() ? body.readCount() : WireLevel.OLDEST;
             visit.end();
             // The caller sends nothing until it is welcomed, so the channel can change threads in between.
             channel.deregister()
@@ -98,6 +99,10 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
+    private static String speaks(int version, int expected) {
+        return NettyTransport.OTHER_VERSION + version + " of the protocol, not " + expected;
+    }
+
     private void refuse(Channel channel, String reason) {
         channelWriter.send(new Frame.Refused(reason).encode()).addListener(_ -> channel.close());
     }
@@ -109,28 +114,52 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                     "it belongs to another cluster, " + services.cluster().orElseThrow());
             return;
         }
+        WireLevel level = services.level();
+        int inForce = Math.max(level.inForce(), request.level());
+        if (inForce > Math.min(level.newest(), peersNewestLevel)) {
+            String why = "the cluster is at wire level %d, and node %s runs a build that is too old for it"
+                    .formatted(inForce, inForce > peersNewestLevel ? peer : self);
+            services.reportOtherBuild(peer, why);
+            refuse(channel, why);
+            return;
+        }
+        if (isOfThisCluster(request)) {
+            level.raiseTo(request.level());
+        }
         // The connection stays, since the call that takes a node into another history is answered over it.
         services.find(request.rpc())
                 .filter(_ -> request.cluster().isEmpty() || request.history() == services.history())
                 .ifPresentOrElse(
-                        service -> answer(request.id(), service, body),
+                        service -> answer(request, service, body),
                         () -> channelWriter.send(new Frame.NotServed(request.id()).encode()));
     }
 
-    private <Q, R> void answer(long id, Services.Service<Q, R> service, WireIn body) {
+    private boolean isOfThisCluster(Frame.Request request) {
+        return request.cluster().isPresent() && request.cluster().equals(services.cluster());
+    }
+
+    private <Q, R> void answer(Frame.Request request, Services.Service<Q, R> service, WireIn body) {
+        long id = request.id();
         CompletableFuture<R> answer =
                 service.start(peer, () -> service.rpc().request().read(body));
         running.put(id, answer);
-        answer.thenApply(value -> new Frame.Reply(id, BootClock.nanoTime())
+        answer.thenApply(value -> new Frame.Reply(
+                                id, BootClock.nanoTime(), isOfThisCluster(request) ? Frame.told(services.level()) : 0)
                         .encode(out -> service.rpc().reply().write(out, value)))
-                .exceptionally(failure -> {
-                    CutlineException coded = service.forCaller(failure);
-                    return new Frame.Failure(id, coded.code(), String.valueOf(coded.getMessage())).encode();
-                })
+                .exceptionally(failure -> encodeFailure(id, service.forCaller(failure)))
                 .thenAccept(frame -> {
                     running.remove(id);
                     channelWriter.send(frame);
                 });
+    }
+
+    private static ByteBuf encodeFailure(long id, CutlineException failure) {
+        String message = String.valueOf(failure.getMessage());
+        try {
+            return new Frame.Failure(id, failure.code(), message).encode();
+        } catch (CutlineException codeAboveTheLevel) {
+            return new Frame.Failure(id, codeAboveTheLevel.code(), message).encode();
+        }
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.WireLevel;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
@@ -43,13 +44,16 @@ import java.util.stream.Stream;
 public final class NettyTransport implements Transport, AutoCloseable {
     public static final int WIRE_VERSION = Frame.WIRE_VERSION;
 
+    /** How every build begins to say that it refuses a caller of another version. */
+    public static final String OTHER_VERSION = "it speaks version ";
+
     /** {@code node} is absent for a seed, whose name is not known yet. */
     private record Route(Optional<String> node, String address, Rpc.Lane lane) {}
 
     private final String self;
     private final Optional<PeerTls> tls;
     private final HostNames hosts;
-    private final Services services = new Services();
+    private final Services services;
     private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
     private final Map<Rpc.Lane, EventLoopGroup> threads = new EnumMap<>(Rpc.Lane.class);
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
@@ -72,13 +76,21 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     public NettyTransport(String self, InetSocketAddress bind, Optional<PeerTls> tls) throws IOException {
-        this(self, bind, tls, InetAddress::getByName);
+        this(self, bind, tls, WireLevel.ofProcess());
     }
 
-    NettyTransport(String self, InetSocketAddress bind, Optional<PeerTls> tls, HostNames.Resolver resolver)
+    /** @param level is told to the cluster's other nodes with every call and reply, and is raised by theirs */
+    public NettyTransport(String self, InetSocketAddress bind, Optional<PeerTls> tls, WireLevel level)
+            throws IOException {
+        this(self, bind, tls, level, InetAddress::getByName);
+    }
+
+    NettyTransport(
+            String self, InetSocketAddress bind, Optional<PeerTls> tls, WireLevel level, HostNames.Resolver resolver)
             throws IOException {
         this.hosts = new HostNames(resolver);
         this.tls = tls;
+        services = new Services(level);
         this.self = self;
         int busyLaneThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 3);
         for (Rpc.Lane lane : Rpc.Lane.values()) {
@@ -115,6 +127,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** The port in use, which the system chose if the address had 0. */
     public int port() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    public WireLevel level() {
+        return services.level();
     }
 
     /** Notes that a node is at {@code host:port}. */
@@ -196,7 +212,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private <Q, R> void send(Route route, Rpc<Q, R> rpc, Q request, Duration timeout, CompletableFuture<R> reply) {
         long id = lastCallId.incrementAndGet();
         ByteBuf frame = new Frame.Request(
-                        id, route.node().flatMap(_ -> services.cluster()), rpc.name(), services.history())
+                        id,
+                        route.node().flatMap(_ -> services.cluster()),
+                        rpc.name(),
+                        services.history(),
+                        Frame.told(level()))
                 .encode(out -> rpc.request().write(out, request));
         connections
                 .compute(
@@ -215,6 +235,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 route.node().orElse(route.address()),
                 threads.get(route.lane()).next(),
                 hello,
+                level(),
                 reading -> clocks.accept(reading),
                 () -> route.node().ifPresent(closures),
                 patience);

@@ -5,6 +5,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.WireIn;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.transport.OpenCalls.Call;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -46,6 +47,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     private final EventLoop thread;
     private final Frame.Hello hello;
+    private final WireLevel level;
     private final OpenCalls calls;
     private final Consumer<ClockReading> clocks;
     private final Runnable closedByPeer;
@@ -71,6 +73,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
             String peer,
             EventLoop thread,
             Frame.Hello hello,
+            WireLevel level,
             Consumer<ClockReading> clocks,
             Runnable closedByPeer,
             int patience) {
@@ -79,6 +82,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         this.clocks = clocks;
         this.thread = thread;
         this.hello = hello;
+        this.level = level;
         calls = new OpenCalls(peer, thread);
     }
 
@@ -114,7 +118,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         channel = connecting.channel();
         connecting.addListener(_ -> {
             if (connecting.isSuccess()) {
-                channel.writeAndFlush(hello.encode());
+                channel.writeAndFlush(hello.encode(out -> out.writeCount(level.newest())));
             } else {
                 Throwable cause = connecting.cause();
                 close(
@@ -183,8 +187,9 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
                 early.forEach(this::write);
                 early.clear();
             }
-            case Frame.Reply(long id, long nanos) ->
+            case Frame.Reply(long id, long nanos, int peersLevel) ->
                 finish(id, call -> {
+                    level.raiseTo(peersLevel);
                     hello.to()
                             .ifPresent(node -> clocks.accept(
                                     new ClockReading(node, peerClock, call.rpc(), call.sentBootNanos(), nanos)));

@@ -5,6 +5,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.WireLevel;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.Map;
@@ -45,8 +46,17 @@ final class Services {
 
     private final Map<String, Service<?, ?>> byName = new ConcurrentHashMap<>();
     private final AtomicLong reportAtNanos = new AtomicLong(System.nanoTime());
+    private final WireLevel level;
     private volatile Optional<UUID> cluster = Optional.empty();
     private volatile long history;
+
+    Services(WireLevel level) {
+        this.level = level;
+    }
+
+    WireLevel level() {
+        return level;
+    }
 
     void add(Service<?, ?> service) {
         byName.put(service.rpc().name(), service);
@@ -73,15 +83,11 @@ final class Services {
     }
 
     /** Not every time, since a node that is refused tries again several times a second. */
-    void reportOtherVersion(Frame.Hello hello) {
+    void reportOtherBuild(String node, String why) {
         long now = System.nanoTime();
         long due = reportAtNanos.get();
         if (now - due >= 0 && reportAtNanos.compareAndSet(due, now + REPORT_EVERY.toNanos())) {
-            LOG.warn(
-                    "Refused node {}: it speaks version {} of the protocol, not {}. Run the same version of Cutline on every node",
-                    hello.from(),
-                    hello.version(),
-                    Frame.WIRE_VERSION);
+            LOG.warn("Refused node {}: {}. Run the same version of Cutline on every node", node, why);
         }
     }
 

@@ -8,6 +8,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.WireLevel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -92,7 +93,11 @@ class NettyTransportTest {
             return InetAddress.getLoopbackAddress();
         };
         try (NettyTransport c = new NettyTransport(
-                "c", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty(), resolver)) {
+                "c",
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                Optional.empty(),
+                WireLevel.ofProcess(),
+                resolver)) {
             c.learn("dead", "gone:1");
             c.learn("b", "there:" + b.port());
             CompletableFuture<String> stuck = c.call("dead", onOneThread, "", PATIENT);

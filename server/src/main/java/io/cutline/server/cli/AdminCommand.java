@@ -85,6 +85,13 @@ final class AdminCommand {
         call("POST", "/_cluster/_confirm_alone");
     }
 
+    @Command(
+            name = "finish-upgrade",
+            description = "Raises the wire level, once every node runs the new build. There is no way back afterwards.")
+    void finishUpgrade() throws IOException {
+        call("POST", "/_cluster/_finish_upgrade");
+    }
+
     private JsonNode call(String method, String path) throws IOException {
         JsonNode reply = new RestClient(http).require(method, path, Duration.ofMinutes(2));
         System.out.println("acknowledged");

@@ -4,6 +4,7 @@ import io.cutline.cluster.NodeConfig;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.settings.NodeSettings;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.NodeTraits;
 import io.cutline.raft.GroupRoom;
 import io.cutline.server.Node;
@@ -148,6 +149,7 @@ final class NodeCommand implements Callable<Integer> {
                 NodeConfig.WRITE_LEASE,
                 credentials.isPresent() ? Optional.of(credentials.get().forPeers()) : Optional.empty());
         ClassPreloader.run();
+        WireLevel.startProcessAt(WireLevel.OLDEST);
         Node node = Node.start(
                 config, new InetSocketAddress(address, httpPort), new InetSocketAddress(address, sqlPort), credentials);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeInTime(node, log), "shutdown"));

@@ -127,7 +127,8 @@ public final class CatEndpoints {
                 "master",
                 "cluster_manager",
                 "holds_data",
-                "coordinates");
+                "coordinates",
+                "max_wire_level");
         for (NodeInfo node : new TreeMap<>(health.state().nodes()).values()) {
             Optional<String> name = Optional.of(node.name());
             long leads = health.replicas().stream()
@@ -148,7 +149,8 @@ public final class CatEndpoints {
                     mark,
                     mark,
                     node.traits().holdsData(),
-                    node.traits().coordinates());
+                    node.traits().coordinates(),
+                    health.newestLevels().get(node.name()));
         }
         return table.toReply(request);
     }

@@ -4,11 +4,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.Health;
 import io.cutline.net.state.Health.ReplicaState;
 import io.cutline.net.transport.NettyTransport;
-import io.cutline.raft.CheckedFile;
 import io.cutline.server.Build;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -75,7 +75,7 @@ public final class ClusterEndpoints {
                 .put("distribution", "cutline")
                 .put("cutline_version", Build.VERSION)
                 .put("wire_version", NettyTransport.WIRE_VERSION)
-                .put("format_version", CheckedFile.FORMAT_VERSION)
+                .put("format_version", WireLevel.NEWEST)
                 .put("number", REST_DIALECT)
                 .put("build_type", "source")
                 .put("build_hash", Build.commit())
@@ -98,6 +98,7 @@ public final class ClusterEndpoints {
                 .put("status", health.status().name().toLowerCase(Locale.ROOT))
                 .put("timed_out", timedOut)
                 .put("joined", health.state().nodes().containsKey(nodeName))
+                .put("wire_level", WireLevel.ofProcess().inForce())
                 .put("number_of_nodes", health.answering().size())
                 .put(
                         "number_of_data_nodes",

@@ -6,11 +6,18 @@ import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 
-/** The commands for a node that doubts its place in the cluster. They act on the node that is asked, and on no other. */
+/** The command that ends an upgrade, and those for a node that doubts its place in the cluster, which act on that node alone. */
 public record HistoryEndpoints(ClusterNode node) {
     public void addTo(Router router) {
         router.add("POST", "/_cluster/_rejoin", this::rejoin);
         router.add("POST", "/_cluster/_confirm_alone", this::confirmAlone);
+        router.add("POST", "/_cluster/_finish_upgrade", this::finishUpgrade);
+    }
+
+    private Reply finishUpgrade(Request request) {
+        request.requireNoBody();
+        node.upgrade().finish().join();
+        return Reply.acknowledged();
     }
 
     private Reply rejoin(Request request) {

@@ -3,6 +3,8 @@ package io.cutline.server.schema;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Tags;
+import io.cutline.core.wire.WireLevel;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -23,7 +25,7 @@ final class Schema {
     /**
      * Says that place {@code number} of a type or call holds {@code meaning}.
      *
-     * @param kind {@code tag}, {@code field}, {@code added}, {@code fields} (how many), {@code handwritten} or {@code call}
+     * @param kind {@code tag}, {@code field}, {@code added}, {@code fields} (how many), {@code handwritten}, {@code call} or {@code level}
      */
     record Line(String owner, String kind, int number, String meaning) {
         static final Comparator<Line> ORDER = Comparator.comparing(Line::owner)
@@ -50,6 +52,8 @@ final class Schema {
         }
     }
 
+    private static final String SINCE = " since ";
+
     final SortedSet<Line> lines = new TreeSet<>(Line.ORDER);
 
     /** Why types cannot be encoded at all. */
@@ -60,8 +64,11 @@ final class Schema {
     /** Describes these types and calls, and every type inside them. */
     Schema(Collection<Class<?>> types, Map<String, List<Class<?>>> calls) {
         types.forEach(this::describe);
-        calls.forEach((name, both) ->
-                lines.add(new Line(name, "call", 0, describe(both.getFirst()) + " -> " + describe(both.getLast()))));
+        calls.forEach((name, both) -> lines.add(new Line(
+                name,
+                "call",
+                0,
+                describe(both.getFirst()) + " -> " + describe(both.getLast()) + since(both.getFirst()))));
     }
 
     /**
@@ -88,6 +95,18 @@ final class Schema {
     private boolean mayRetire(Line old) {
         return (old.kind().equals("tag") || old.kind().equals("added"))
                 && lines.stream().anyMatch(line -> line.owner().equals(old.owner()));
+    }
+
+    /** The lines that {@code recorded} lacks, and that would be sent to a build which has only those. */
+    List<Line> newWithoutLevel(Collection<Line> recorded) {
+        return lines.stream()
+                .filter(line -> !recorded.contains(line) && !line.meaning().endsWith(SINCE + WireLevel.NEWEST))
+                .toList();
+    }
+
+    private static String since(AnnotatedElement... typeAndMember) {
+        int level = Arrays.stream(typeAndMember).mapToInt(WireLevel::of).max().orElseThrow();
+        return level > WireLevel.OLDEST ? SINCE + level : "";
     }
 
     /** Gives the type's name. */
@@ -118,9 +137,11 @@ final class Schema {
     private void describeMembers(Class<?> type) {
         String owner = type.getCanonicalName();
         if (Arrays.stream(type.getFields()).anyMatch(field -> field.getName().equals("CODEC"))) {
-            lines.add(new Line(owner, "handwritten", 0, "see its CODEC"));
+            lines.add(new Line(owner, "handwritten", 0, "see its CODEC" + since(type)));
         } else if (type.isEnum()) {
-            Tags.constants(type).forEach((tag, field) -> lines.add(new Line(owner, "tag", tag, field.getName())));
+            Tags.constants(type)
+                    .forEach((tag, field) ->
+                            lines.add(new Line(owner, "tag", tag, field.getName() + since(type, field))));
         } else if (type.isRecord()) {
             int position = 0;
             for (RecordComponent component : type.getRecordComponents()) {
@@ -128,16 +149,17 @@ final class Schema {
                 Added added = component.getAnnotation(Added.class);
                 lines.add(
                         added == null
-                                ? new Line(owner, "field", position++, meaning)
+                                ? new Line(owner, "field", position++, meaning + since(type))
                                 : new Line(
                                         owner,
                                         "added",
                                         added.tag(),
-                                        meaning + (added.skippable() ? " skippable" : "")));
+                                        meaning + (added.skippable() ? " skippable" : "") + since(type, component)));
             }
-            lines.add(new Line(owner, "fields", position, "in all"));
+            lines.add(new Line(owner, "fields", position, "in all" + since(type)));
         } else if (type.isSealed() && !type.getPackageName().startsWith("java.")) {
-            Tags.cases(type).forEach((tag, each) -> lines.add(new Line(owner, "tag", tag, describe(each))));
+            Tags.cases(type)
+                    .forEach((tag, each) -> lines.add(new Line(owner, "tag", tag, describe(each) + since(type, each))));
         }
     }
 }

@@ -3,7 +3,9 @@ package io.cutline.server.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
+import io.cutline.core.wire.WireLevel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,14 +45,28 @@ class SchemaTest {
                 These changes give old bytes a new meaning.
                 - A new constant or case needs a @Tag that its type has never used, and a new field needs @Added.
                 - If you only renamed something, rename it in docs/schema.txt too.
-                - If the break is meant, run `bin/schema --replace`. Unless no release has had the current versions, also raise
-                  WIRE_VERSION, and FORMAT_VERSION if the type is kept on disk.""");
+                - If the break is meant, run `bin/schema --replace`. Unless no release has had those lines, also raise
+                  WIRE_VERSION and both wire levels, which costs users a full stop.""");
+
+        if (!MODE.equals("replace")) {
+            assertNone(
+                    schema.newWithoutLevel(recorded),
+                    "An older build would be sent these. Give each, or its type, @Since(%d), or the next level if a release has had that."
+                            .formatted(WireLevel.NEWEST));
+        }
+        Schema.Line level = new Schema.Line("wire", "level", WireLevel.NEWEST, "is recorded");
+        schema.lines.add(level);
+        List<Schema.Line> fresh =
+                schema.lines.stream().filter(line -> !recorded.contains(line)).toList();
+        if (MODE.equals("append") && recorded.contains(level)) {
+            assertNone(fresh, """
+                    Builds of this level may be running without these. Raise WireLevel.NEWEST and give them that level.
+                    If no release has had this level, run `bin/schema --amend`.""");
+        }
 
         if (MODE.equals("check")) {
             assertNone(
-                    schema.lines.stream()
-                            .filter(line -> !recorded.contains(line))
-                            .toList(),
+                    fresh,
                     "These are new, and compatible. Run `bin/schema` to add them to docs/schema.txt, and commit that.");
         } else {
             recorded.addAll(schema.lines);
@@ -114,6 +130,47 @@ class SchemaTest {
         assertThat(conflictsIf("field 1 from long", "field 1 from double")).hasSize(1);
         assertThat(conflictsIf("fields 3 in all", "fields 4 in all")).hasSize(1);
         assertThat(conflictsIf("fields 3 in all", "fields 2 in all")).hasSize(1);
+    }
+
+    @Since(WireLevel.NEWEST)
+    record Question(long about) {}
+
+    enum Mood {
+        @Tag(0)
+        FORGOTTEN,
+        @Tag(1)
+        @Since(WireLevel.NEWEST)
+        MARKED
+    }
+
+    sealed interface Grown {
+        @Tag(0)
+        record Forgotten(
+                Mood mood,
+                @Added(tag = 0, skippable = true) int hint,
+                @Added(tag = 1) @Since(WireLevel.NEWEST) int marked)
+                implements Grown {}
+
+        @Tag(1)
+        @Since(WireLevel.NEWEST)
+        record Marked(long field) implements Grown {}
+    }
+
+    @Test
+    void whateverIsNewNeedsTheNewestLevel() {
+        Map<String, List<Class<?>>> calls =
+                Map.of("forgotten", List.of(Long.class, Long.class), "marked", List.of(Question.class, Long.class));
+        Schema schema = new Schema(List.of(Grown.class), calls);
+        assertThat(schema.newWithoutLevel(List.of()))
+                .map(line -> line.toString().replace(getClass().getName() + ".", ""))
+                .containsExactlyInAnyOrder(
+                        "forgotten call 0 Long -> Long",
+                        "Grown tag 0 Grown.Forgotten",
+                        "Grown.Forgotten field 0 mood Mood",
+                        "Grown.Forgotten fields 1 in all",
+                        "Grown.Forgotten added 0 hint int skippable",
+                        "Mood tag 0 FORGOTTEN");
+        assertThat(schema.newWithoutLevel(schema.lines)).isEmpty();
     }
 
     enum Untagged {

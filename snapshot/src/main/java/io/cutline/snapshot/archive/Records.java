@@ -2,7 +2,7 @@ package io.cutline.snapshot.archive;
 
 import com.google.common.hash.Hashing;
 import io.cutline.core.wire.Codec;
-import io.cutline.raft.CheckedFile;
+import io.cutline.core.wire.WireLevel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -14,7 +14,7 @@ final class Records {
         byte[] body = Codec.of(type).encode(value);
         ByteBuffer blob = ByteBuffer.allocate(2 * Integer.BYTES + body.length)
                 .putInt(0)
-                .putInt(CheckedFile.FORMAT_VERSION)
+                .putInt(WireLevel.ofProcess().inForce())
                 .put(body);
         return blob.putInt(0, checksumOf(blob.array())).array();
     }
@@ -25,8 +25,11 @@ final class Records {
             throw new Damaged(key + " does not match its sum");
         }
         int format = blob.getInt();
-        if (format > CheckedFile.FORMAT_VERSION) {
+        if (format > WireLevel.NEWEST) {
             throw new Damaged(key + " has format " + format + ", which needs a later version of Cutline");
+        }
+        if (!WireLevel.allows(format)) {
+            throw new Damaged(WireLevel.describeNeed(key, format));
         }
         try {
             return Codec.of(type).decode(Arrays.copyOfRange(bytes, blob.position(), bytes.length));

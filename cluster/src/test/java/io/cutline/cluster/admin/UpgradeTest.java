@@ -1,0 +1,222 @@
+package io.cutline.cluster.admin;
+
+import static io.cutline.core.wire.WireLevel.NEWEST;
+import static io.cutline.core.wire.WireLevel.OLDEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.cluster.discovery.Discovery;
+import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.wire.WireLevel;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.net.transport.NettyTransport;
+import io.cutline.raft.CheckedFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real transports and folders, which play builds of two levels. */
+class UpgradeTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final UUID CLUSTER = new UUID(0, 1);
+    private static final Rpc<Rpc.Empty, NodeReport> REPORT =
+            Rpc.of("replicas.node", Rpc.Lane.CONTROL, Rpc.Empty.class, NodeReport.class);
+    private static final Rpc<Rpc.Empty, Integer> LEVEL =
+            Rpc.of("level", Rpc.Lane.CONTROL, Rpc.Empty.class, Integer.class);
+
+    @TempDir
+    Path root;
+
+    private final ThreadScheduler scheduler = new ThreadScheduler("survey");
+    private final Map<String, NodeInfo> listed = new TreeMap<>();
+    private final List<Node> nodes = new ArrayList<>();
+    private final List<Discovery> discoveries = new ArrayList<>();
+
+    private final class Node {
+        final WireLevel level;
+        final DataFolder folder;
+        final NettyTransport transport;
+        final Upgrade upgrade;
+        final NodeInfo info;
+
+        Node(String name, int build) throws IOException {
+            level = new WireLevel(OLDEST, build);
+            folder = DataFolder.open(root.resolve(name), name, level);
+            transport = new NettyTransport(
+                    name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty(), level);
+            transport.serve(
+                    REPORT, (_, _) -> CompletableFuture.completedFuture(new NodeReport(1, Map.of(), List.of(), build)));
+            transport.serve(LEVEL, (_, _) -> CompletableFuture.completedFuture(level.inForce()));
+            upgrade = new Upgrade(
+                    transport, level, folder, UpgradeTest.this::state, new StatusCollector(transport, scheduler));
+            info = new NodeInfo(name, "127.0.0.1:" + transport.port(), "", "", "", true, false);
+            nodes.add(this);
+        }
+
+        /** The level that was in force for the other as it handled the call. */
+        int call(Node other) {
+            transport.learn(other.info.name(), other.info.transport());
+            return transport
+                    .call(other.info.name(), LEVEL, Rpc.Empty.INSTANCE, PATIENCE)
+                    .join();
+        }
+
+        /** It connects first, since a survey is not patient. */
+        void finishWith(Node... others) {
+            List.of(others).forEach(this::call);
+            upgrade.finish().join();
+        }
+
+        int format() throws IOException {
+            return CheckedFile.formatOf(root.resolve(info.name()).resolve("node"));
+        }
+
+        Discovery discover(Node seed) throws IOException {
+            Discovery discovery = new Discovery(info, List.of(seed.info.transport()), true, transport, folder);
+            discoveries.add(discovery);
+            discovery.start(Optional::empty);
+            return discovery;
+        }
+
+        void stop() {
+            transport.close();
+            folder.close();
+        }
+    }
+
+    private CompletableFuture<ClusterState> state() {
+        GroupInfo voters = GroupInfo.unstarted(CLUSTER, 0, 0, List.of("a", "b"));
+        return CompletableFuture.completedFuture(new ClusterState(1, listed, Map.of(), voters));
+    }
+
+    private Node member(String name, int build) throws IOException {
+        Node node = new Node(name, build);
+        node.transport.joinCluster(CLUSTER);
+        listed.put(name, node.info);
+        return node;
+    }
+
+    private static void assertAt(int level, Node... some) throws IOException {
+        for (Node node : some) {
+            assertThat(node.level.inForce()).isEqualTo(level);
+            assertThat(node.format()).isEqualTo(level);
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        discoveries.forEach(Discovery::close);
+        nodes.forEach(Node::stop);
+        scheduler.close();
+    }
+
+    @Test
+    void theLevelRisesOnlyOnceEveryMemberHasTheBuild() throws IOException {
+        Node a = member("a", NEWEST);
+        Node b = member("b", NEWEST);
+        Node older = member("c", OLDEST);
+        assertThatThrownBy(() -> a.finishWith(b, older)).hasMessageContaining("nodes [c] run a build that lacks");
+        older.stop();
+        listed.put("c", older.info.asDown());
+        assertThatThrownBy(() -> a.finishWith(b)).hasMessageContaining("nodes [c] do not answer");
+        Node c = member("c", NEWEST);
+        assertThat(a.call(c)).isEqualTo(OLDEST);
+        assertAt(OLDEST, a, b, c);
+
+        a.finishWith(b, c);
+        assertAt(NEWEST, a, b, c);
+        b.stop();
+        assertAt(NEWEST, member("b", NEWEST));
+    }
+
+    @Test
+    void aFounderThatIsNotListedYetIsAMember() throws IOException {
+        assertThatThrownBy(member("a", NEWEST)::finishWith).hasMessageContaining("nodes [b] do not answer");
+    }
+
+    @Test
+    void nothingNewIsInForceUntilEveryFolderIsStamped() throws IOException {
+        Node a = member("a", NEWEST);
+        Node b = member("b", NEWEST);
+        Path inTheWay = Files.createDirectory(root.resolve("b/node.new"));
+        assertThatThrownBy(() -> a.finishWith(b)).hasMessageContaining("node b cannot write");
+        assertThat(b.call(a)).isEqualTo(OLDEST);
+        Files.delete(inTheWay);
+        b.finishWith(a);
+        assertAt(NEWEST, a, b);
+    }
+
+    @Test
+    void aCallOrItsReplyBringsTheLevelAheadOfItsContentsAndOnlyWithinTheCluster() throws IOException {
+        Node a = member("a", NEWEST);
+        a.level.raiseTo(NEWEST);
+        assertThat(a.call(member("b", NEWEST))).isEqualTo(NEWEST);
+        Node onAnOldDisk = member("c", NEWEST);
+        onAnOldDisk.call(a);
+        onAnOldDisk.folder.stamp();
+        assertAt(NEWEST, onAnOldDisk);
+
+        Node outsider = new Node("d", NEWEST);
+        outsider.call(a);
+        assertThat(a.call(outsider)).isEqualTo(OLDEST);
+    }
+
+    @Test
+    void anOlderBuildIsThenRefusedBothWaysAlsoOnOpenConnections() throws IOException {
+        Node a = member("a", NEWEST);
+        Node older = member("b", OLDEST);
+        a.call(older);
+        older.call(a);
+        a.level.raiseTo(NEWEST);
+        assertThatThrownBy(() -> older.call(a)).hasMessageContaining("node b runs a build that is too old");
+        assertThatThrownBy(() -> a.call(older)).hasMessageContaining("node b runs a build that is too old");
+        assertAt(OLDEST, older);
+    }
+
+    @Test
+    void aNewClusterHasItsFoundersLevelWhichANewcomerTakesWithTheRoster() throws IOException {
+        Node founder = new Node("a", NEWEST);
+        founder.discover(founder).found(PATIENCE).join();
+        await().atMost(PATIENCE).until(() -> founder.level.inForce() == NEWEST);
+        Node newcomer = new Node("b", NEWEST);
+        await().atMost(PATIENCE).until(newcomer.discover(founder)::roster, Optional::isPresent);
+        assertAt(NEWEST, newcomer);
+    }
+
+    @Test
+    void aNewerNewcomerKeepsToItsClustersLevel() throws IOException {
+        Node founder = new Node("a", OLDEST);
+        founder.discover(founder).found(PATIENCE).join();
+        Node newcomer = new Node("b", NEWEST);
+        await().atMost(PATIENCE).until(newcomer.discover(founder)::roster, Optional::isPresent);
+        assertAt(OLDEST, founder, newcomer);
+    }
+
+    /** A crash may have left only the first of the two files stamped. */
+    @Test
+    void aFolderOfALaterLevelIsRefused() throws IOException {
+        member("a", NEWEST).stop();
+        CheckedFile.write(root.resolve("a/node"), String.class, "a later identity", NEWEST + 1);
+        assertThatThrownBy(() -> member("a", NEWEST))
+                .hasMessageContainingAll("has format " + (NEWEST + 1), "Nothing was changed");
+    }
+}

@@ -1,0 +1,74 @@
+package io.cutline.core.wire;
+
+import io.cutline.core.ErrorCode;
+import java.lang.reflect.AnnotatedElement;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * What a node may send and store. A build can write every level from {@link #OLDEST} to {@link #NEWEST}, and keeps to the one that is
+ * <em>in force</em>, which every member of its cluster can read. That never falls. Thread-safe. See docs/encoding.md.
+ */
+public final class WireLevel {
+    /** That of a node which names none. It rises only with the transport's version, and so with a full stop. */
+    public static final int OLDEST = 6;
+
+    public static final int NEWEST = 7;
+
+    private static final WireLevel OF_PROCESS = new WireLevel(NEWEST, NEWEST);
+
+    private final AtomicInteger inForce;
+    private final int newest;
+
+    /** For tests that play several builds. Codecs go by {@link #ofProcess} alone. */
+    public WireLevel(int inForce, int newest) {
+        this.inForce = new AtomicInteger(inForce);
+        this.newest = newest;
+    }
+
+    public static WireLevel ofProcess() {
+        return OF_PROCESS;
+    }
+
+    /** For a process that is about to become a node. Its folder and its peers then raise the level. Any other has the newest. */
+    public static void startProcessAt(int level) {
+        OF_PROCESS.inForce.set(level);
+    }
+
+    /** Whether this process may send and store what came with that level. Once true, it stays so. */
+    public static boolean allows(int level) {
+        return level <= OF_PROCESS.inForce();
+    }
+
+    /** Its {@link Since}, or else the oldest. */
+    public static int of(AnnotatedElement member) {
+        Since since = member.getAnnotation(Since.class);
+        return since == null ? OLDEST : since.value();
+    }
+
+    static void require(int level, String what) {
+        if (!allows(level)) {
+            throw ErrorCode.UNSUPPORTED.error(describeNeed(what, level));
+        }
+    }
+
+    public static String describeNeed(String what, int level) {
+        return "%s needs wire level %d, and the cluster is at %d. Upgrade every node, and then run: cutline admin finish-upgrade"
+                .formatted(what, level, OF_PROCESS.inForce());
+    }
+
+    public int inForce() {
+        return inForce.get();
+    }
+
+    /** The highest that the build knows. */
+    public int newest() {
+        return newest;
+    }
+
+    /** Takes in that the cluster has reached this level. One that the build does not know is passed over: peers refuse it then. */
+    public void raiseTo(int level) {
+        if (level > inForce() && level <= newest) {
+            inForce.accumulateAndGet(level, Math::max);
+        }
+    }
+}
