@@ -68,3 +68,11 @@ report's `sent late by` before believing a p99 of a few tens of milliseconds.
 No answer was wrong: 471 of 471 on `small`; 1,530 of 1,530 on `small` while a node was killed and came back; 621 checked
 of 4,097 on `standard`, on a machine so overloaded that leaders changed and bulks got 503s. In the run with the kill, some
 light queries took over 4 s after the node was started again. The cause is not yet known.
+
+## Options that are off
+
+None of these was timed. They are off so that one plain command does a whole run and prints one report.
+
+- `--check-writes` holds sums over each whole index against the acknowledged writes. The replay alone sees a lost write only if a checked join reads it.
+- `--progress` prints a line every ten seconds, so that a long run which has gone wrong can be stopped.
+- The dashboard workloads' `--load-only` and `--skip-load` let several runs share one load.

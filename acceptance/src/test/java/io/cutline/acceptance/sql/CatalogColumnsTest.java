@@ -68,6 +68,8 @@ class CatalogColumnsTest {
                         .append('\n');
             }
         }
+        // Saves editing the file by hand, which is nothing to measure. It is off because the test then checks nothing.
+        // Turn it on after adding a relation. See journal/catalog.md.
         if (Boolean.getBoolean("cutline.rewrite")) {
             Files.writeString(FILE, expected);
         }

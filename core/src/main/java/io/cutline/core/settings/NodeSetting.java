@@ -44,6 +44,11 @@ public enum NodeSetting {
             Kind.BYTES,
             "100mb",
             "How much a node sends and receives each second to rebuild or move replicas. 0 is no limit."),
+    /**
+     * Allows snapshots to a shared folder. It is off because only the operator knows which folder every node has
+     * mounted, and a request must not choose where a node writes. Set it to use a repository of type {@code fs}. See
+     * journal/snapshots.md.
+     */
     SNAPSHOT_ROOT(
             Kind.FOLDER,
             new Default("none", _ -> 0),
@@ -59,11 +64,21 @@ public enum NodeSetting {
             "auto",
             "For tests: `on` builds a projection or a numbering for every scan that could use one, "
                     + "`off` none, and `random` also drops and renumbers them at random."),
+    /**
+     * The forced modes let a test reach both ways to join on little data. They are off because {@code auto} chooses
+     * for each join. In one run on small shards {@code off} cut the p99 of the first 15 s after a load from 3.3 s to
+     * 1.5, against a poor control, but real shards need the join index. Force one only in tests. See
+     * journal/first-joins.md.
+     */
     KEY_NUMBERS(
             Kind.oneOf("auto", "on", "off", "random"),
             "auto",
             "For tests: `on` and `random` send every join that can go by a join index to one, and `off` none."),
     SLOW_QUERY(Kind.TIME, "1s", "A query that takes longer is written to the log."),
+    /**
+     * {@code statements} gains a record of who read what. It is off because it puts every query's constants on disk,
+     * at the cost of a write that was not timed. Turn it on where reads must be audited. See journal/roles.md.
+     */
     AUDIT(
             Kind.oneOf("on", "statements", "off"),
             "on",

@@ -18,7 +18,10 @@ class SmallNodesTest {
     @TempDir
     Path folder;
 
-    /** It takes half a minute. */
+    /**
+     * Shows that a crowd's greetings do not stall the voters. It is off because it takes half a minute. Turn it on
+     * after a change to how nodes join. See journal/thousand-simulated.md.
+     */
     @Test
     @EnabledIfSystemProperty(named = "cutline.crowd", matches = "true")
     void hundredsOfNodesThatStartTogetherAllJoin() {

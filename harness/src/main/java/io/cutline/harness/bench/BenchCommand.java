@@ -79,6 +79,10 @@ public final class BenchCommand implements Callable<Integer> {
             description = "The number_of_groups of some indices, as in orders=20,suppliers=1 (default: auto).")
     Map<String, Integer> groups = new LinkedHashMap<>();
 
+    /**
+     * Lets each node load its own shards, so that no document crosses the network. That was not timed against one
+     * client. It is off because it loads nothing. Use it for {@code full}. See journal/full-size.md.
+     */
     @Option(
             names = "--create-only",
             description = "Stops before the load, which is left to 'bench fill' beside each node.")
@@ -126,6 +130,10 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Pins this process with taskset, as in 24-31.")
     Optional<String> generatorCores;
 
+    /**
+     * Finds a lost write that no checked join happened to read. It is off because it adds a read of every index, whose
+     * time was not measured. Turn it on for a run with faults. See journal/benchmark.md.
+     */
     @Option(
             names = "--check-writes",
             description = "After the run, holds sums over each whole index against all the acknowledged writes.")

@@ -51,9 +51,17 @@ final class CompareCommand implements Callable<Integer> {
     @Option(names = "--warmup", paramLabel = "N", description = "Untimed passes over all the queries on Cutline.")
     int warmUps = 2;
 
+    /**
+     * Saves the time of the slowest engine, which was not measured apart. It is off because the run then lacks
+     * PostgreSQL's times and rows. Use it to repeat a comparison. See journal/other-workloads.md.
+     */
     @Option(names = "--skip-postgres", description = "Runs no query on PostgreSQL, which takes the longest.")
     boolean skipPostgres;
 
+    /**
+     * Gives the queries to another program, which is nothing to measure. It is off because it runs nothing. Use it to
+     * feed shuffle.py. See journal/join-order.md.
+     */
     @Option(names = "--show-sql", description = "Only prints the queries.")
     boolean showSql;
 

@@ -60,9 +60,17 @@ abstract class DashboardsCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
+    /**
+     * Gains a peer's figures for the same traffic. It is off because Cutline is what is measured. Turn it on for a
+     * comparison. See journal/dashboard-workloads.md.
+     */
     @Option(names = "--postgres", description = "Runs on a PostgreSQL server that it starts, in place of Cutline.")
     boolean onPostgres;
 
+    /**
+     * Shows the costs that tiny shards hide. It is off because it leaves out those of many shards. Turn it on to check
+     * that a gain holds at real size. See journal/dashboard-workloads.md.
+     */
     @Option(
             names = "--real-shard",
             description = "Gives each index one shard, and the largest 8.3 million documents, times --scale.")
@@ -81,8 +89,8 @@ abstract class DashboardsCommand implements Callable<Integer> {
     int replicas = 2;
 
     /**
-     * This and the next let several runs share one load. The time saved was not measured, and no entry in the journal
-     * is about them. They are off so that one command does a whole run. Use them for a series of runs.
+     * This and the next let several runs share one load. The time saved was not measured. They are off so that one
+     * command does a whole run. Use them for a series of runs. See journal/benchmark.md.
      */
     @Option(names = "--load-only", description = "Stops after the load.")
     boolean loadOnly;

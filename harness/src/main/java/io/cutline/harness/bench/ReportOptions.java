@@ -40,6 +40,10 @@ final class ReportOptions {
             description = "After that time, holds every answer against handwritten loops, which are much faster.")
     boolean checkAll;
 
+    /**
+     * Lets many machines share the check. It is off because the run then ends unchecked. Turn it on to rehearse a run
+     * of {@code full} on a smaller profile. See journal/full-size.md.
+     */
     @Option(
             names = "--check-later",
             description = "Keeps the answers for 'bench parts' instead. On full, it always does.")

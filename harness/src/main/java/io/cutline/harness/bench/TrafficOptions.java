@@ -68,6 +68,10 @@ final class TrafficOptions extends RateOptions {
             description = "The load rises to its full rate over so much of the warm-up.")
     int rampSeconds;
 
+    /**
+     * Shows early that a run has gone wrong, which is nothing to measure. It is off because the report has a timeline.
+     * Turn it on for a long warm-up. See journal/benchmark.md.
+     */
     @Option(names = "--progress", description = "Prints a line every ten seconds, from the start of the warm-up.")
     boolean progress;
 

@@ -53,6 +53,10 @@ final class FileOptions {
     @Option(names = "--skip", paramLabel = "N", description = "Lines above the header.")
     int skip;
 
+    /**
+     * Loads a file whose header is in doubt. It is off because a file without one would lose its first row. Turn it on
+     * when the refusal names it, and the line is a header. See journal/loading-files.md.
+     */
     @Option(names = "--header", description = "The first line is the header, though it looks like a row.")
     boolean header;
 

@@ -58,9 +58,18 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(names = "--as", paramLabel = "INDEX", description = "Another name for the copy.")
     String copyName;
 
+    /**
+     * Lets writers begin before the copy, so that it misses none of their writes. It is off because it copies nothing.
+     * Use it first for an index that is being written to. See journal/opensearch-indices.md.
+     */
     @Option(names = "--prepare", description = "Only makes the index, so that writers can begin to write to both.")
     boolean prepareOnly;
 
+    /**
+     * Lets the copy correct an old write that only this side took. It is off because versions that each side counts
+     * for itself do not compare, and an old page could undo a live write. Turn it on only if every writer sends
+     * external versions. See journal/opensearch-indices.md.
+     */
     @Option(
             names = "--external-versions",
             description = "All writers send external versions, so a document may replace one of a lower version.")

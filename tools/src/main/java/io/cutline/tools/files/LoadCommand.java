@@ -58,9 +58,17 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--id", paramLabel = "FIELD", description = "Takes each document's id from this field.")
     String idField;
 
+    /**
+     * Lets a file correct the rows of an earlier one. It is off because it overwrites documents. Turn it on when the
+     * file is the newer truth. See journal/loading-files.md.
+     */
     @Option(names = "--replace", description = "A row replaces the document that has its id.")
     boolean replace;
 
+    /**
+     * Skips the query that looks for an earlier edition of the file. It is off because the rows of an edited file
+     * would count twice. Turn it on if they should, or if the user may not query. See journal/loading-files.md.
+     */
     @Option(names = "--append", description = "Adds the rows even if another file has put most of them there.")
     boolean append;
 
