@@ -172,6 +172,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Loading and checking four billion orders](full-size.md)
 - [The whole with one replica, before the join index](the-whole-with-one-replica.md)
 - [An eighth of Harborline, with three replicas](an-eighth-with-replicas.md)
+- [The whole of Harborline, with three replicas](the-whole.md)
 
 ## Many nodes
 
@@ -179,6 +180,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Many small nodes](small-nodes.md)
 - [A thousand small nodes, simulated](thousand-simulated.md)
 - [A rehearsal on 256 one-core machines](256-nodes.md)
+- [A thousand one-core machines](1000-nodes.md)
 - [Eighteen nodes on six cores](starved-nodes.md)
 
 ## Testing, and the code itself

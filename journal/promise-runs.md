@@ -644,3 +644,17 @@ The ids are those of [the whole list](../repro/promises.md). [The journal](promi
 | O3 | One index needed an operator, having lost one disk and being younger than another's copy |
 | B1 to B4, P1 to P3, P5, P7, P8, W1 to W11, W13, W15, W17, W18, Q1 to Q8, Q10 to Q16, Q20 to Q25, M1 to M3, M6, M9, O1, O4, O7 to O10, O14 to O17, O19, O25 (format 4), O11 to O13, O29 to O32, N1, N2, N4, S1 to S8 | Held, some in only one fault or story |
 | The rest | Not checked |
+
+## What c8af770 did
+
+| script | what c8af770 does |
+| --- | --- |
+| `split_and_recreate` | Two cut-off nodes acknowledge writes to a deleted index for 40 s and more, and those are lost |
+| `deleted_index_cut_off` | One cut-off node answers from a deleted index until `max_staleness` |
+| `query_of_death`, `one_wide_row`, `big_documents 1g 1200 1000` | One SELECT, or a backup, ends every node with OutOfMemoryError |
+| `slow_node 1100` | No cut is made while one node is 1.1 s slow, and from 30 s on queries to the others fail |
+| `broken_link` | The same, while one link is broken between the assembler and a leader |
+| `stutter` | Cuts pass 5 s |
+| `backwards_http` | On one HTTP connection a row is seen, and then is not |
+| `overload bulks` | At three times capacity an eighth as many bulks are answered in time, with hardly a 429 |
+| `stalled_readers`, `stalled_writers` | Some 25 idle cursors fill a node's query memory; uploads that trickle hold its memory for requests |

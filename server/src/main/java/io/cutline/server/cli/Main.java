@@ -17,13 +17,13 @@ import picocli.CommandLine.Option;
         subcommands = {ClusterCommand.class, NodeCommand.class, SecurityCommand.class, AdminCommand.class},
         footer = {
             "  demo     Starts a cluster with sample data, and runs the example join.",
-            "  load     Loads an NDJSON or CSV file into an index.",
+            "  load     Loads a CSV, JSON or Parquet file into an index.",
             "  import   Copies an index from a running OpenSearch.",
             "  backup   Copies indices, at one cut, to a folder.",
             "  restore  Creates indices from a backup, and checks them.",
             "  bench    Runs the benchmark.",
             "  check    Checks the promises while nodes fail.",
-            "  build    Builds now, and trains the JVM, so that nodes are fast from their first query.",
+            "  build    Builds now, and trains the JVM, so that first queries are faster.",
             "  archive  Builds build/cutline.tar.gz, which runs wherever there is a JDK."
         })
 public final class Main {
