@@ -39,7 +39,7 @@ Some files that loaded rightly are now asked about, such as one whose only fract
 
 ## Five more kinds
 
-A tester found five files that still loaded wrongly in silence. No reading of them is sure, so each became a question with an option that settles it.
+An independent check found five files that still loaded wrongly in silence. No reading of them is sure, so each became a question with an option that settles it.
 
 | file | what raises the question | what it still misses |
 | --- | --- | --- |

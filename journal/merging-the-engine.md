@@ -39,7 +39,7 @@ The conflicts were committed as they were, and resolved module by module. So the
 
 - To agree with OpenSearch, a scalar field was made to take `[5]`. That broke the promise that an array fails its item, and the fault check caught it in every story. It now needs `"coerce": true`.
 - The cherry-pick silently dropped two rows of a test that refuses `routing`.
-- The first merge by path let `{"example.com": null}` drop `"example.com.au"`. A tester found it.
+- The first merge by path let `{"example.com": null}` drop `"example.com.au"`. An independent check found it.
 
 ## Every reproduction, once
 

@@ -51,7 +51,7 @@ Unless its row says so, none of these was staged again here. That f5f98ea has th
 
 Its other changes to the fault check serve its features, or only count failures by their kind.
 
-The last testers also left these small ones, with no script. No fix was tried.
+The last checks also left these small ones, with no script. No fix was tried.
 
 - Seen, and since fixed: a regular expression with a range that PostgreSQL rejects, such as `[\d-a]`, was taken (`TemplatesAndPatternsTest`). An infinite timestamp in binary got 22008 and not 0A000 (`ValuesTest` in `server`).
 - Seen: a password with U+200B cannot log in through libpq, and setting one of only soft hyphens gives 500.

@@ -13,11 +13,11 @@ When a node's address changes, the metadata notes where each of its only replica
 - *Keeping the note until the next stop* would let a copy from that stop open after later writes. So it is withdrawn, through the log, before the replica opens.
 - *The position alone* was built first, and was wrong. In 4 of 50,000 seeds of [the simulation](histories.md#what-failed), an original and an accepted copy reached one position by different writes. A clean stop also draws a token, which only that disk has.
 - *The same address* at first vouched for any disk. A reviewer put an older one back after a clean stop, while the index got no cuts, and lost 7 of 7 writes although the note had them. There the replica must have got at least as far as the note.
-- *Closing every replica before the note* left the metadata without its majority on two nodes, or on three with one down. A tester moved two nodes in turn, and the second stayed red. The metadata's replica closes last.
+- *Closing every replica before the note* left the metadata without its majority on two nodes, or on three with one down. An independent check moved two nodes in turn, and the second stayed red. The metadata's replica closes last.
 
 With the address ignored, 235 of 5,000 seeds fail, and with the last write ignored, 19. `MovedReplicaTest` has real nodes.
 
-The cost: a node that crashes and moves needs an operator, and so does a whole cluster that stops at once and moves, since the metadata has no leader to tell. A tester saw that with three nodes: every only replica waited. Nothing is dropped then.
+The cost: a node that crashes and moves needs an operator, and so does a whole cluster that stops at once and moves, since the metadata has no leader to tell. An independent check saw that with three nodes: every only replica waited. Nothing is dropped then.
 
 ## A sole seed
 

@@ -60,7 +60,7 @@ No lease helps when [the disks that knew of a deletion are gone](bugs/metadata-l
 Roles are suspended too. With users alone, a role whose `REVOKE` was lost would have given its old rights to whoever was made a member a month later.
 We thought of letting a new password end a suspension. But then nobody could put a user's rights right before letting the user in.
 
-At first this override waited for no lease, and the manual said so. A tester had a cut-off node acknowledge a suspended user's write 2 s after the command had answered.
+At first this override waited for no lease, and the manual said so. An independent check had a cut-off node acknowledge a suspended user's write 2 s after the command had answered.
 It now waits as a change to a user does, and that write gets 503. The wait is always the full 63 s, since the lost metadata may have listed processes that no survivor knows.
 
 | when to wait | |

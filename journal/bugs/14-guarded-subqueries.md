@@ -54,12 +54,12 @@ since `FAILS` counted as able to fail and so did not reach the scan. `subqueries
 **Attacked.** About 8,000 random statements with nested guards, keys that cast and `WITH` queries went to three nodes and to PostgreSQL, and none gave other rows. Nine that bcb5404 answers got an error: in those that were traced, a guarded sum no longer kept rows from a cast.
 Of 39 statements over 30,000 rows, six that took under a second timed out, since guarded sums in the conditions of tables listed with commas made a product. `k + 1 IN (…)` behind an `AND` or an `OR` no longer matched its key of `GROUP BY`.
 
-**The guard against overflow is undone.** A tester of the fix found those three, and they had one cause. Every integer sum in a guarded subquery counted as able to fail, so it was held back like a division: it was no longer a plain key,
+**The guard against overflow is undone.** An independent check of the fix found those three, and they had one cause. Every integer sum in a guarded subquery counted as able to fail, so it was held back like a division: it was no longer a plain key,
 and no longer ran at its scan. Two special cases had already been needed to give joins their keys back. `a.id = b.id + 1` is far more common than an overflow in a row that a guard turns away, so the guard is gone from `CASE`, `AND`, `OR`,
 `coalesce` and `FILTER`, and its costs with it. The rest of those fixes stays. `guarded_subquery_becomes_a_product.py` and `guarded_sum_no_longer_guards_a_cast.py` pass, and `subqueries.txt` has the join's plan.
 `aSumBehindAGuardStillKeepsRowsFromACast` and `aSumBehindAGuardStillMatchesItsKeyOfGroupBy` failed before. Seven statements of `GuardedSubqueriesTest` overflow again, and their forms have moved to the open script.
-Of about 15,000 more statements from the tester's generator, none gave other rows, and none failed that bcb5404 answers. 207 failed in both where PostgreSQL gives rows, and were not sorted.
-The same tester found that `to_regtype('vector')`, which pgvector's clients send, got 0A000. It was taken for one of PostgreSQL's own types, as `tsvector` is. It gives NULL again, which `catalog.sql` checks.
+Of about 15,000 more statements from the check's generator, none gave other rows, and none failed that bcb5404 answers. 207 failed in both where PostgreSQL gives rows, and were not sorted.
+The same check found that `to_regtype('vector')`, which pgvector's clients send, got 0A000. It was taken for one of PostgreSQL's own types, as `tsvector` is. It gives NULL again, which `catalog.sql` checks.
 
 **Attacked.** The change of tests was reviewed on real nodes. Each of the seven statements that left `GuardedSubqueriesTest` fails since the undo, and none was there at bcb5404. Their forms in the open script passed before it, and PostgreSQL gives the rows shown.
 The form with `AND` also left `subqueries_behind_far_guards.py`. No other check was weakened, and seven like statements with a plain guard still give rows.

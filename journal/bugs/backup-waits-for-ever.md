@@ -1,6 +1,6 @@
 # `backup` waited for ever for a node that hung
 
-**How it showed.** A tester of the operator's tools found it. The node that a backup talked to was paused while the rows came, and four minutes later the command had neither failed nor said anything. A machine that loses power is as silent.
+**How it showed.** An independent check of the operator's tools found it. The node that a backup talked to was paused while the rows came, and four minutes later the command had neither failed nor said anything. A machine that loses power is as silent.
 
 **The cause.** Its SQL connection had no limit on silence. `restore` reads back through the same one.
 

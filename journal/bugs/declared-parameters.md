@@ -1,6 +1,6 @@
 # A `real` or `char(n)` parameter was taken for a double or a text
 
-**How it showed.** With `setFloat(4.8f)`, `rating >= $1::numeric` missed the row with 4.8. With `'DE '` as a `char(n)`, `country = $1` missed `'DE'`. Found by a tester of the clients.
+**How it showed.** With `setFloat(4.8f)`, `rating >= $1::numeric` missed the row with 4.8. With `'DE '` as a `char(n)`, `country = $1` missed `'DE'`. Found by an independent check of the clients.
 
 **Cause.** The protocol turned each declared type into one of ours, and the binder never heard of it. A long `name` and a negative `oid` were taken as they came, too.
 
@@ -10,7 +10,7 @@
 
 **Cost.** Some uses that were right for most values are now refused, such as `coalesce($1, country)` with a `char(n)`. A cast to `text` or `float8` gets round that. No format or protocol changed.
 
-## Four small ones, from the same tester
+## Four small ones, from the same check
 
 | what | cause and fix | test that failed before |
 | --- | --- | --- |

@@ -1,10 +1,10 @@
 # `cluster stop` missed the nodes of a start that was killed
 
-**How it showed.** A tester of the operator's tools found it (`repro/killed_start_leaves_nodes_that_stop_misses.py`). `cluster start` was killed just after it had launched nodes. `cluster stop` then said "stopped", and left them running.
+**How it showed.** An independent check of the operator's tools found it (`repro/killed_start_leaves_nodes_that_stop_misses.py`). `cluster start` was killed just after it had launched nodes. `cluster stop` then said "stopped", and left them running.
 
 **The cause.** Pids were written to `cluster.json` only after all nodes had been launched, and a node is found by its pid.
 
-**A first fix was worse.** It looked for a stopped node among all processes, by its arguments. Its tester made `stop` end a container's nodes, those of a cluster whose folder had been renamed, and a shell (`repro/stop_ends_*.py`). A path is no identity. That fix is gone.
+**A first fix was worse.** It looked for a stopped node among all processes, by its arguments. Its check made `stop` end a container's nodes, those of a cluster whose folder had been renamed, and a shell (`repro/stop_ends_*.py`). A path is no identity. That fix is gone.
 
 **The fix.** A node's process waits for a line on its input, which the command sends once the pids are on disk. If the command ends sooner, the process ends without starting the node.
 

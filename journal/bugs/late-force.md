@@ -1,6 +1,6 @@
 # An override that was paused dropped writes that came after it
 
-**How it showed.** A tester of the operator's tools found three cases, by pausing the node that ran the command for 11 to 15 s.
+**How it showed.** An independent check of the operator's tools found three cases, by pausing the node that ran the command for 11 to 15 s.
 - `repro/late_accept_data_loss_drops_writes.py`. Meanwhile the group elected a leader, grew to three voters and took writes. When the node woke, about 950 were lost. With no pause,
   the command could meet the end of a move, and leave the group waiting for a voter that had gone (`repro/accept_data_loss_in_a_move_stops_group.py`).
 - `repro/old_survey_empties_returned_index.py`. A hung node returned and took writes, and its shard was then replaced by an empty one.
@@ -30,7 +30,7 @@ And a pause of 3 to 4 s outlasts the wait for reports but not the survey's limit
 
 ## The two holes
 
-The tester who attacked the first fix found both.
+The check that attacked the first fix found both.
 
 **A brief pause** (`repro/briefly_paused_override_forces_healthy_metadata.py`). The survey's length said too little. Now the thread that waits for it wakes every 10 ms,
 and throws the survey away if it finds that over 1 s has gone by (`Vigil`). The test is `VigilTest.aSurveyIsThrownAwayIfAPause…`.
@@ -59,5 +59,5 @@ Nor can it just refuse to be given up, for the empty group may have taken writes
 A fix outside the metadata may exist, and has not been tried. The entry would keep the old group, and its holder would keep the replica. The new group would take writes only on the word of the running command, as a forced survivor does.
 A returning holder would fence a new group that never had that word, and undo the entry. That needs a new state for a group, a durable mark on its replicas, and a rule for when those are lost too.
 
-**After a 200 too.** The tester of the last fix found a second case, which bcb5404 has as well (`repro/given_up_node_acknowledges_writes.py`). A node that was given up had only hung. It woke while the metadata had no leader, and 18 of the 47 writes that it then acknowledged were set aside.
+**After a 200 too.** The check of the last fix found a second case, which bcb5404 has as well (`repro/given_up_node_acknowledges_writes.py`). A node that was given up had only hung. It woke while the metadata had no leader, and 18 of the 47 writes that it then acknowledged were set aside.
 It learns of the override only from the metadata, and may not wait for that before a write, so we see no fix: it is [the case of a forced deletion](08c-forced-deletion.md) again. A node that was killed and restarted acknowledged none, so the manual now says to end the process first.

@@ -2,7 +2,7 @@
 
 *The [write lease](../write-lease.md) has since replaced the notices, whose code is in ba9da66c, and closed what they left.*
 
-**How it showed.** The testers of [the fix for late overrides](late-force.md#left-open) found two cases. In both, a hung node woke while the metadata had no leader, and 18 of the 47 writes that it then acknowledged were set aside.
+**How it showed.** The checks of [the fix for late overrides](late-force.md#left-open) found two cases. In both, a hung node woke while the metadata had no leader, and 18 of the 47 writes that it then acknowledged were set aside.
 - `repro/stuck_accept_data_loss_empties_returned_index.py`. The command's entry waited in a leader without a majority, and was applied later.
 - `repro/given_up_node_acknowledges_writes.py`. The command had answered 200.
 
@@ -42,7 +42,7 @@ Two more were found by reading, and not staged. A hypervisor that stops all of a
 
 ## Attacked
 
-A tester who did not write the fix ran clusters of four nodes at 6f1c558b, and lost no write.
+An independent check ran clusters of four nodes at 6f1c558b, and lost no write.
 - **With no override,** 11,960 creates went through 15 faults: pauses of 2 to 4.5 s of one, two or all nodes, twice with a kill. None was applied twice or refused with 4xx.
 - **Overrides** succeeded beside a hung disk and for two voters of three, and a node started on a garbled `given-up`. The nodes that were given up and refilled took writes after later pauses, with the metadata's majority and without.
 - **Both overrides,** after which two of the metadata's three old voters woke while the new metadata had no leader, lost nothing in three runs. The build before the fix lost 109 of 153. By reading, an old majority that elected a leader before it heard of the new voters would settle its own notices. That did not show.

@@ -1,6 +1,6 @@
 # A flood of reads of a middling document ended its leader
 
-**How it showed.** The tester of [the notices of a loss](loss-notices.md) found it (`repro/narrow_reads_end_node.py`). 3,000 `GET`s of a document of 250 KB waited for a paused leader, and another node died as it woke.
+**How it showed.** The check of [the notices of a loss](loss-notices.md) found it (`repro/narrow_reads_end_node.py`). 3,000 `GET`s of a document of 250 KB waited for a paused leader, and another node died as it woke.
 With a heap of 400 MB the leader ran out of memory in four runs of seven. bcb5404 did in one of five, so the hole is older, and the new wait after a stall made it wider.
 
 **Cause.** A document of up to 256 KB was charged to nothing while its reply waited. A wider one was let go before the last two waits, for the node's name and for notices.

@@ -1,7 +1,7 @@
 # One large document stalled its group
 
 `one_large_document_stalls_its_group.py`. While eight clients sent texts of 15 MB to one index, a document of 1.1 MB stopped the writes of another for 20 s.
-When its leader then died, cuts stopped for 14 s. Found by a tester who attacked [the share for wide documents](27-ordinary-writes-end-nodes.md), which had caused it.
+When its leader then died, cuts stopped for 14 s. Found by a check that attacked [the share for wide documents](27-ordinary-writes-end-nodes.md), which had caused it.
 
 Every entry with a source of over 1 MB stood in one queue for the whole node, in the order of arrival, and each text ahead of it waited for a flush.
 

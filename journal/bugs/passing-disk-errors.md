@@ -1,6 +1,6 @@
 # Cuts aged beside a disk with passing errors
 
-**How it showed.** The check of the promises saw a cut of 5.2 s in seed 641 and one of 8.1 s in seed 700, both beside `flaky-disk`. The tester who ran the second found the cause, and wrote `repro/passing_disk_errors_age_cuts.py`.
+**How it showed.** The check of the promises saw a cut of 5.2 s in seed 641 and one of 8.1 s in seed 700, both beside `flaky-disk`. The check that ran the second found the cause, and wrote `repro/passing_disk_errors_age_cuts.py`.
 
 **Cause.** Each error stops one replica. If that led, its group is silent until an election. The node kept its other leads, since it judged its disk only by its own probes, which mostly succeeded.
 So groups fell silent in turn, and for seconds no round had all the indices of a query.

@@ -1,6 +1,6 @@
 # A node whose disk hung took over 15 s to stop
 
-**How it showed.** A tester of the fixes to closing found it. The node ended 15.4 s after SIGTERM, in six runs of six, where the manual says 15.
+**How it showed.** An independent check of the fixes to closing found it. The node ended 15.4 s after SIGTERM, in six runs of six, where the manual says 15.
 
 **The cause.** It waited the whole 15 s for a close that hung, and the exit came on top.
 

@@ -1,6 +1,6 @@
 # A node that was paused answered without a field that had been added
 
-**How it showed.** A tester of the core found it (`repro/woken_node_misses_new_field.py`). A node was paused for 3 s while `PUT /_mapping` answered 200. When it woke, `GET /_mapping` and `SELECT *` lacked the field.
+**How it showed.** An independent check of the core found it (`repro/woken_node_misses_new_field.py`). A node was paused for 3 s while `PUT /_mapping` answered 200. When it woke, `GET /_mapping` and `SELECT *` lacked the field.
 A subquery took the field's name for a column of the outer query, so a count of 1 was 10.
 
 **Cause.** A new field was acknowledged once the responsive nodes had it. A silent node's lease lasts 10 s, and it asks the metadata only about a name that it cannot find at all.
@@ -16,7 +16,7 @@ A new index needs no such wait, as its name cannot be taken for another's.
 Then 184 requests went to that node: mappings, catalog queries, writes of a wrong type, prepared statements and open transactions. None got a wrong row or an old mapping.
 But 24 were refused, after each of the six pauses that outlasted the lease. The node bound a valid query with the old mapping and gave that binding's error (42803, 42P10 or 42601), or described a `SELECT *` with the old columns and then gave 0A000. fda76153 gives the first two errors as well.
 
-**The fix was not whole,** as its tester found (`repro/woken_node_refuses_a_valid_query.py`). The node that woke gave no wrong rows now, but it bound statements before it had its lease again. So `SELECT * FROM t ORDER BY 2` got 42P10,
+**The fix was not whole,** as its check found (`repro/woken_node_refuses_a_valid_query.py`). The node that woke gave no wrong rows now, but it bound statements before it had its lease again. So `SELECT * FROM t ORDER BY 2` got 42P10,
 and a statement was described without the field and then failed with 0A000. A node without its lease now waits for it before it gives an error or describes a query of an index, and plans again. Two cases of `SessionTest` failed before.
 On a node that stays cut off, such a statement fails up to 4 s later than it did.
 
