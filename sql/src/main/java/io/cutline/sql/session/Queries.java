@@ -120,7 +120,7 @@ final class Queries implements QueryResult.Owner {
         watch.onClose(_ -> release.run());
         ClockCheck clock =
                 new ClockCheck(host.cuts(), query.planned().compiled().needsLease(), watch);
-        Snapshot snapshot = snapshot(query, watch);
+        Snapshot snapshot = transaction.isYetToHoldCut() ? vouchedSnapshot(query, clock, watch) : snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
         if (compiled.mode() == Statement.Mode.EXPLAIN) {
             try (snapshot) {
@@ -139,6 +139,26 @@ final class Queries implements QueryResult.Owner {
                 this);
         open.add(result);
         return compiled.mode() == Statement.Mode.RUN ? result : analyzed(result);
+    }
+
+    /** The transaction cannot trade this cut, or the aliases and views that it holds with it, for newer ones. So the clock is checked first. */
+    private Snapshot vouchedSnapshot(PreparedQuery query, ClockCheck clock, CancellationToken watch) {
+        while (true) {
+            Snapshot snapshot = Snapshot.NONE;
+            boolean stands = false;
+            try {
+                snapshot = snapshot(query, watch);
+                stands = clock.wasRight(_ -> {});
+            } finally {
+                if (!stands) {
+                    snapshot.close();
+                    transaction.dropCut();
+                }
+            }
+            if (stands) {
+                return snapshot;
+            }
+        }
     }
 
     private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot, CancellationToken watch) {

@@ -202,6 +202,13 @@ final class Transaction {
         return state == State.NONE ? host.clock().instant() : began;
     }
 
+    /** Whether it will keep the next cut that it takes. */
+    boolean isYetToHoldCut() {
+        return held == null
+                && state != State.NONE
+                && !settings.get(Setting.TRANSACTION_ISOLATION).startsWith("read ");
+    }
+
     /** A cut that covers these indices, from after that version of the metadata. Unless it is named, the connection has read no newer. */
     Snapshot snapshot(List<IndexInfo> indices, long leastVersion, CancellationToken watch) {
         hasQueried = true;
@@ -216,8 +223,7 @@ final class Transaction {
                 settings.duration(Setting.MAX_STALENESS),
                 leastVersion);
 
-        boolean holds = state != State.NONE
-                && !settings.get(Setting.TRANSACTION_ISOLATION).startsWith("read ");
+        boolean holds = isYetToHoldCut();
         if (held == null && !asked.isEmpty()) {
             HeldCut recalled = new HeldCut(new AskedCut(asked).lease(host, watch), 0, "cut ", host.scheduler());
             if (AskedCut.isOfThisHistory(recalled.cut(), host.catalog().state())) {

@@ -366,7 +366,16 @@ class SessionTest {
         assertThat(run(QUERY + "; SHOW cutline.last_cut").getLast()).asString().contains("\"id\":\"102\"");
         node.clockChecks.add(CompletableFuture.completedFuture(false));
         run("BEGIN ISOLATION LEVEL REPEATABLE READ;" + QUERY + "; COMMIT");
-        assertThat(node.queries).extracting(query -> query.cut().id()).containsExactly(101L, 102L, 103L, 103L);
+        assertThat(node.queries).extracting(query -> query.cut().id()).containsExactly(101L, 102L, 104L);
+
+        // A cut that nobody has vouched for is not held through a rollback either. One that is held stays.
+        run("BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT early");
+        node.clockChecks.add(CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("no peer answers")));
+        fails(QUERY, ErrorCode.UNAVAILABLE);
+        run("ROLLBACK TO early;" + QUERY);
+        node.clockChecks.add(CompletableFuture.completedFuture(false));
+        run(QUERY + "; COMMIT");
+        assertThat(node.queries).extracting(query -> query.cut().id()).endsWith(104L, 106L, 106L, 106L);
 
         node.clockChecks.add(CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("no peer answers")));
         run("SELECT 1");
