@@ -5,12 +5,12 @@ import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
-import java.time.temporal.TemporalUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -47,12 +47,7 @@ public final class DateText {
                 if (given != null && position.getIndex() == text.length() && reads(formatter, text, inUtc)) {
                     ZoneId own = Objects.requireNonNullElse(given.query(TemporalQueries.zone()), zone);
                     Instant start = DateParts.instant(formatter.withZone(own).parse(text));
-                    return roundUp
-                            ? start.atZone(own)
-                                    .plus(1, finestOf(given))
-                                    .toInstant()
-                                    .minusNanos(1)
-                            : start;
+                    return roundUp ? endOf(start.atZone(own), given).minusNanos(1) : start;
                 }
             }
             return roundUp && !text.contains(".")
@@ -75,12 +70,14 @@ public final class DateText {
                 : ChronoUnit.MILLIS;
     }
 
-    private static TemporalUnit finestOf(TemporalAccessor given) {
+    /** A day whose midnight the clocks skipped begins late, and still ends at the next. */
+    private static Instant endOf(ZonedDateTime start, TemporalAccessor given) {
         return Stream.of(ChronoField.values())
                 .filter(part -> part.isTimeBased() && given.isSupported(part))
-                .map(ChronoField::getBaseUnit)
                 .findFirst()
-                .orElse(ChronoUnit.DAYS);
+                .map(finest -> start.plus(1, finest.getBaseUnit()))
+                .orElseGet(() -> start.toLocalDate().plusDays(1).atStartOfDay(start.getZone()))
+                .toInstant();
     }
 
     /** By the first of the formats. */
