@@ -157,3 +157,8 @@ unsupported SELECT 20::oid > ANY (SELECT -1)
 unsupported SELECT greatest(20::oid, -1)
 unsupported SELECT (-1)::regtype::text
 unsupported SELECT 3000000000::oid::int
+SELECT t::text, n FROM unnest('{text,NULL,int,"double precision",23,int8[],int,-}'::regtype[]) WITH ORDINALITY AS u (t, n)
+SELECT c::text, n FROM unnest(ARRAY['sales', NULL, 'pg_class', '1259']::regclass[]) WITH ORDINALITY AS u (c, n)
+SELECT cardinality('{}'::regtype[]), cardinality(ARRAY[]::regclass[]), ('{public,pg_catalog}'::regnamespace[])[2]::text
+error SELECT cardinality('{int,absent}'::regtype[])
+error SELECT cardinality('{sales,absent}'::regclass[])

@@ -1,13 +1,11 @@
 package io.cutline.sql.bind;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.typing.Typing;
-import io.cutline.core.expr.value.TextFormat;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Subquery;
@@ -74,8 +72,13 @@ final class ArrayBinder {
         if (type == Type.TEXT_ARRAY && !element.equals("text")) {
             binder.noteOtherText();
         }
-        Term operand = objects && cast.operand() instanceof Term.Text names ? spelledOut(names) : cast.operand();
-        if (operand instanceof Term.Array array) {
+        Term operand = cast.operand();
+        if (objects && isSpelledOut(operand)) {
+            Expr names = cast(new Term.Cast(operand, "_text", List.of(), cast.at()));
+            return binder.catalog()
+                    .function("cutline_private." + element + "_array", List.of(names), cast.at())
+                    .orElseThrow();
+        } else if (operand instanceof Term.Array array) {
             return typing.array(
                     Lists.map(
                             array.items(),
@@ -83,7 +86,6 @@ final class ArrayBinder {
                     type);
         } else if (objects) {
             Expr oids = terms.expr(operand);
-            // Each name in it would be a subquery.
             String message = "a cast of names to " + element + "[] is not supported, unless they are spelled out";
             return typing.coerce(
                     oids.type().scalar().isInteger() || oids.equals(Typing.nullLiteral())
@@ -97,13 +99,9 @@ final class ArrayBinder {
                 cast.modifiers());
     }
 
-    private static Term.Array spelledOut(Term.Text names) {
-        int at = names.at();
-        return new Term.Array(
-                ((SqlArray) TextFormat.parse(Type.TEXT_ARRAY, names.value()))
-                        .stream()
-                                .<Term>map(name -> name == null ? new Term.Null(at) : new Term.Text((String) name, at))
-                                .toList(),
-                at);
+    private static boolean isSpelledOut(Term names) {
+        return names instanceof Term.Text
+                || (names instanceof Term.Array array
+                        && array.items().stream().allMatch(item -> item instanceof Term.Text || item instanceof Term.Null));
     }
 }

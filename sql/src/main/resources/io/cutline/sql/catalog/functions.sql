@@ -112,6 +112,18 @@ FUNCTION in_other_schema(name1) AS
 SELECT CASE WHEN name1 ~ '^ *("\w+"|\w+)\.' AND object_name(name1) !~ '^(public|pg_catalog)\.'
             THEN cutline_private.unsupported('an object of this schema')::int END;
 
+-- The names in an array are looked up by one subquery, however many they are. Only a literal may be the number of a regclass.
+
+FUNCTION cutline_private.regclass_array(names1) AS
+SELECT ARRAY(SELECT CASE WHEN item ~ '^([0-9]+|-)$' THEN numbered_object(item)::oid ELSE item::regclass::oid END
+             FROM unnest(names1) WITH ORDINALITY AS items (item, place) ORDER BY place);
+FUNCTION cutline_private.regtype_array(names1) AS
+SELECT ARRAY(SELECT item::regtype::oid FROM unnest(names1) WITH ORDINALITY AS items (item, place) ORDER BY place);
+FUNCTION cutline_private.regnamespace_array(names1) AS
+SELECT ARRAY(SELECT item::regnamespace::oid FROM unnest(names1) WITH ORDINALITY AS items (item, place) ORDER BY place);
+FUNCTION cutline_private.regrole_array(names1) AS
+SELECT ARRAY(SELECT item::regrole::oid FROM unnest(names1) WITH ORDINALITY AS items (item, place) ORDER BY place);
+
 -- The oids below 16384 are those of PostgreSQL's own objects.
 FUNCTION unnamed_object(oid1) AS
 SELECT CASE WHEN oid1 = 0 THEN '-' WHEN oid1 < 16384 THEN cutline_private.unsupported('the name of this object') ELSE oid1::text END;
