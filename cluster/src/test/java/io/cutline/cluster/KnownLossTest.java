@@ -57,6 +57,7 @@ class KnownLossTest {
             });
             assertThat(write.join()).asString().contains("has lost writes");
             assertThat(count).failsWithin(TestCluster.PATIENCE);
+            assertThat(cluster.admin().health().join().documents()).isEmpty();
 
             cluster.admin().acceptDataLoss("a").join();
             cluster.awaitGreen();

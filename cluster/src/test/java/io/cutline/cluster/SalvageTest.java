@@ -76,12 +76,42 @@ class SalvageTest {
             case SHARD_AND_THE_START_OF_THE_LOG -> {
                 inflict(Damage.SHARD, folder);
                 dropStartOfLog(folder);
-                return IntStream.range(0, 30)
-                        .filter(n -> IndexInfo.shardOf("d" + n, 2) == 1)
-                        .count();
+                return inSecondShard(0, 30);
             }
         }
         return damage == Damage.ENTRY ? 25 : 30;
+    }
+
+    @Test
+    void aShardThatTheLogCannotBringUpToDateKeepsItsOwnDocuments() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            Path folder = cluster.folder(0, fill(cluster, 0));
+            Path shard = folder.resolve("shards/shard-0");
+            Path old = Files.createDirectory(root.resolve("old"));
+            cluster.node(0).data().checkpointNow().join();
+            cluster.stop(0);
+            try (Stream<Path> files = Files.list(shard)) {
+                for (Path file : files.toList()) {
+                    Files.copy(file, old.resolve(file.getFileName()));
+                }
+            }
+            cluster.start(0).awaitGreen();
+            cluster.write("a", 10);
+            cluster.node(0).data().checkpointNow().join();
+            cluster.crash(0);
+            IOUtils.rm(shard);
+            Files.move(old, shard);
+            dropStartOfLog(folder);
+
+            acceptLoss(cluster.start(0), 1);
+            assertThat(cluster.count("a")).isEqualTo(30 + inSecondShard(30, 40));
+        }
+    }
+
+    private static long inSecondShard(int from, int to) {
+        return IntStream.range(from, to)
+                .filter(n -> IndexInfo.shardOf("d" + n, 2) == 1)
+                .count();
     }
 
     @Test

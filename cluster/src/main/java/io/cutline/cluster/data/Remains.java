@@ -5,7 +5,7 @@ import java.util.Comparator;
 /**
  * What a group would keep if it went on from one replica's files alone.
  *
- * @param everyShard false if a damaged shard would be emptied
+ * @param everyShard false if a damaged shard would lose documents
  */
 public record Remains(Lineage lineage, boolean everyShard) {
     public static final Comparator<Remains> BY_WORTH = Comparator.comparing(Remains::everyShard)

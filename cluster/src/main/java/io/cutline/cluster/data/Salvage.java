@@ -9,6 +9,7 @@ import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine.Position;
 import io.cutline.shard.Shard;
+import io.cutline.shard.store.Remnant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
@@ -25,15 +27,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a group's only replica out of the files of one that cannot go on as it is: its sound shards, and its log up to the first flaw. The replica
- * must be closed.
+ * Makes a group's only replica out of the files of one that cannot go on as it is: its sound shards, its log up to the first flaw, and the
+ * sound segments of the other shards. The replica must be closed.
  */
 public final class Salvage {
     private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
 
     /**
      * @param from where the log is replayed from
-     * @param sound the shards whose files can be kept
+     * @param sound the shards that have all their documents
      */
     private record Plan(GroupFiles.Checkpoint from, List<Integer> sound, boolean everyShard) {}
 
@@ -68,7 +70,7 @@ public final class Salvage {
         Plan plan = plan(folder);
         Path shards = Files.createDirectories(GroupMachine.shardsIn(into));
         for (int shard : plan.sound()) {
-            link(GroupFiles.shardIn(GroupMachine.shardsIn(folder), shard), GroupFiles.shardIn(shards, shard));
+            link(folder, into, shard).dropDamagedArchives();
         }
         plan.from().writeIn(shards);
         GroupFiles.Checkpoint reached;
@@ -85,9 +87,8 @@ public final class Salvage {
         for (int shard = group.firstShard(); group.holds(shard); shard++) {
             if (!plan.everyShard() && !plan.sound().contains(shard)) {
                 // Without the earlier documents, the replay has let in writes that were refused.
-                LOG.warn("Shard {} of index [{}] is damaged, and goes on empty", shard, index.name());
                 IOUtils.rm(GroupFiles.shardIn(shards, shard));
-                reached.seqNos()[shard - group.firstShard()] = -1;
+                reached.seqNos()[shard - group.firstShard()] = copySoundSegments(folder, into, shard);
             }
         }
         long term = Math.max(
@@ -98,23 +99,44 @@ public final class Salvage {
         log(into).beginAfter(start, List.of(self));
     }
 
+    /** Gives the copy's last sequence number. */
+    private long copySoundSegments(Path folder, Path into, int shard) throws IOException {
+        try {
+            long seqNo = link(folder, into, shard).dropDamagedSegments();
+            if (isSound(Seed.shardIn(into, shard), shard, seqNo)) {
+                LOG.warn("Shard {} of index [{}] is damaged, and keeps its sound segments", shard, index.name());
+                return seqNo;
+            }
+        } catch (CorruptIndexException e) {
+            LOG.warn("Cannot list the segments of a shard: {}", e.getMessage());
+        }
+        LOG.warn("Shard {} of index [{}] is damaged, and goes on empty", shard, index.name());
+        IOUtils.rm(Seed.shardIn(into, shard));
+        return -1;
+    }
+
     private Plan plan(Path folder) throws IOException {
-        Path shards = GroupMachine.shardsIn(folder);
         GroupFiles.Checkpoint from = checkpointIn(folder);
         List<Integer> sound = new ArrayList<>();
+        List<Integer> damaged = new ArrayList<>();
         for (int shard = group.firstShard(); group.holds(shard); shard++) {
-            if (isSound(GroupFiles.shardIn(shards, shard), shard, from.seqNos()[shard - group.firstShard()])) {
+            long leastSeqNo = from.seqNos()[shard - group.firstShard()];
+            (isSound(Seed.shardIn(folder, shard), shard, leastSeqNo) ? sound : damaged).add(shard);
+        }
+        if (!damaged.isEmpty()
+                && log(folder).replayAfter(Position.NONE, (_, _) -> {})
+                        >= from.position().index()) {
+            return new Plan(GroupFiles.Checkpoint.empty(group), sound, true);
+        }
+        for (int shard : damaged) {
+            int place = shard - group.firstShard();
+            if (new Remnant(Seed.shardIn(folder, shard), index.uuid()).lacksOnlyArchives(from.seqNos()[place])) {
                 sound.add(shard);
             } else {
-                from.seqNos()[shard - group.firstShard()] = -1;
+                from.seqNos()[place] = -1;
             }
         }
-        if (sound.size() == group.shardCount()) {
-            return new Plan(from, sound, true);
-        }
-        boolean logHasAll = log(folder).replayAfter(Position.NONE, (_, _) -> {})
-                >= from.position().index();
-        return new Plan(logHasAll ? GroupFiles.Checkpoint.empty(group) : from, sound, logHasAll);
+        return new Plan(from, sound, sound.size() == group.shardCount());
     }
 
     /** In place of one that is lost: no shard is behind the start of the log, and each skips the entries that it has. */
@@ -149,15 +171,19 @@ public final class Salvage {
     }
 
     /** Lucene never changes a file, so both folders can share them, and the copy takes no room. */
-    private static void link(Path from, Path to) throws IOException {
-        Files.createDirectories(to);
-        try (Stream<Path> files = Files.list(from)) {
-            for (Path file : files.filter(name -> !name.endsWith(IndexWriter.WRITE_LOCK_NAME))
-                    .toList()) {
-                Files.createLink(to.resolve(file.getFileName()), file);
+    private Remnant link(Path folder, Path into, int shard) throws IOException {
+        Path to = Files.createDirectories(Seed.shardIn(into, shard));
+        try (Stream<Path> files = Files.list(Seed.shardIn(folder, shard))) {
+            for (Path file : files.toList()) {
+                String name = file.getFileName().toString();
+                if (!name.equals(IndexWriter.WRITE_LOCK_NAME) && !name.startsWith(IndexFileNames.PENDING_SEGMENTS)) {
+                    Files.createLink(to.resolve(name), file);
+                }
             }
         }
         IOUtils.fsync(to, true);
+        IOUtils.fsync(to.getParent(), true);
+        return new Remnant(to, index.uuid());
     }
 
     private ClosedLog log(Path folder) {

@@ -41,7 +41,7 @@ public record Health(
         return ofShards + (node.draining() && state.metadata().isOn(node.name()) ? 1 : 0);
     }
 
-    /** How many documents each index has. One that has a shard without a leader is left out. */
+    /** How many documents each index has. One that serves none is left out: it has lost writes, is not open, or has a shard without a leader. */
     public Map<String, Long> documents() {
         Map<String, Long> documents = new TreeMap<>();
         replicas.stream()
@@ -49,6 +49,7 @@ public record Health(
                 .collect(Collectors.groupingBy(Replica::index))
                 .forEach((name, leaders) -> {
                     if (state.index(name)
+                            .filter(index -> index.open() && !index.lostWrites())
                             .filter(index -> leaders.size() >= index.settings().shards())
                             .isPresent()) {
                         documents.put(

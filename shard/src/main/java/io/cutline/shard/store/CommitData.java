@@ -23,6 +23,8 @@ record CommitData(
         MappingHistory.Encoded mappingHistory,
         String numberings,
         String pins) {
+    static final String PINS = "pins";
+
     static final CommitData EMPTY =
             new CommitData(Progress.START, -1, -1, "", "", MappingHistory.Encoded.EMPTY, "", "");
 
@@ -49,7 +51,7 @@ record CommitData(
     }
 
     static String pinsIn(Map<String, String> data) {
-        return data.getOrDefault("pins", "");
+        return data.getOrDefault(PINS, "");
     }
 
     /** The history as older builds wrote it, for {@link MappingHistory#decodeNamed}. Empty in any commit of this one. */
@@ -71,7 +73,7 @@ record CommitData(
                 Map.entry("expired_through", Long.toString(progress.expiredThroughMillis())),
                 Map.entry("epochs", progress.epochs().encode()),
                 Map.entry("numberings", numberings),
-                Map.entry("pins", pins),
+                Map.entry(PINS, pins),
                 Map.entry("floor", Long.toString(floorSeqNo)),
                 Map.entry("side_table_floor", Long.toString(sideTableFloor)),
                 Map.entry("side_table", sideTable),

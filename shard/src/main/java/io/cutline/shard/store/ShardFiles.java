@@ -125,14 +125,19 @@ final class ShardFiles extends NRTCachingDirectory {
                 .anyMatch(name -> name.startsWith("_") || name.startsWith(IndexFileNames.SEGMENTS));
     }
 
-    /** Reads the newest commit against its checksums. */
-    SegmentInfos verifyNewest() throws IOException {
+    /** Checks none of its segments' files. */
+    SegmentInfos readNewest() throws IOException {
         String name = SegmentInfos.getLastCommitSegmentsFileName(this);
         if (name == null) {
             throw new CorruptIndexException("there are segments and no commit", toString());
         }
         verify(List.of(name));
-        SegmentInfos commit = blamingDamage(() -> readVerified(name));
+        return blamingDamage(() -> readVerified(name));
+    }
+
+    /** Reads the newest commit against its checksums. */
+    SegmentInfos verifyNewest() throws IOException {
+        SegmentInfos commit = readNewest();
         for (String file : commit.files(false)) {
             if (IndexFileNames.matchesExtension(file, "cfs")) {
                 verified.put(file, blamingDamage(() -> checksumsOf(file)));

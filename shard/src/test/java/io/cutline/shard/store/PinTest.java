@@ -88,6 +88,35 @@ class PinTest {
     }
 
     @Test
+    void aDamagedArchiveCostsOnlyThePinsThatSeeIt() throws IOException {
+        List<List<Object>> atSecond;
+        List<List<Object>> newest;
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.put(0, 100);
+            pin(one, FIRST);
+            one.putScattered(0, 100);
+            atSecond = one.rows(ALL, pin(one, SECOND));
+            one.settle(100);
+            one.put(0, 100);
+            one.settle(100);
+            assertThat(versionsKept(one)).containsExactly(100L, 100L);
+            newest = one.rows(ALL, 299);
+        }
+        Remnant remnant = new Remnant(folder, OneShard.INDEX);
+        assertThat(remnant.lacksOnlyArchives(299)).isFalse();
+        RemnantTest.spoil(folder.resolve("kept-1-_0.cfs"));
+        assertThat(remnant.lacksOnlyArchives(299)).isTrue();
+        assertThat(remnant.lacksOnlyArchives(300)).isFalse();
+
+        remnant.dropDamagedArchives();
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            assertThat(one.rows(ALL, 299)).isEqualTo(newest);
+            assertThat(one.shard.pins().openReader(FIRST, 99)).isInstanceOf(Shard.Opened.Expired.class);
+            assertThat(rows(one, ALL, SECOND, 199)).isEqualTo(atSecond);
+        }
+    }
+
+    @Test
     void aReaderAtAPinHasNothingBuiltForOtherScansAndLeavesNothingOnTheHeap() throws IOException {
         try (OneShard one = new OneShard(folder, ProjectionMode.ON)) {
             one.rows(new ScanSpec(List.of(Column.SEQ_NO), Expr.TRUE, List.of(), List.of(0)), -1);
