@@ -44,9 +44,25 @@ of the log as far as the flaw, and an empty log that begins above all of it. The
 | the whole log, after the shards' commits | 30 |
 | the commit mark, or the checkpoint's file | 30 |
 | a shard, while the log still has its first entry | 30 |
-| a shard, later | the other shard |
+| a shard's list of segments, later | the other shard |
 
-Entries after a flaw are not replayed, and a damaged shard's other segments are not kept. Either would show a state that never was: an update without the write before it, a `create` that had been refused, or a version that had been replaced.
+Entries after a flaw are not replayed. That would show a state that never was: an update without the write before it, or a `create` that had been refused.
+
+### A damaged shard
+
+At first such a shard went on empty, for fear that its other segments would bring back versions that had been replaced. But nearly every byte on a disk is in a segment, so that was the usual outcome.
+`repro/one_flaw_in_each_kind_of_file.py` flips one byte in indices of 3,101 documents.
+
+| the byte is in | kept at 10d010e9 | kept by `Remnant` |
+| --- | ---: | ---: |
+| a file of rows that only a named cut sees | 0 | 3,101, and the cut is `damaged` |
+| the newest segment, of 60 documents | 0 | 2,990 |
+| the oldest, of 3,000 | 0 | 60 |
+
+The fear was wrong: the commit itself lists the superseded rows, so without any one segment each document is as it was at that commit, or is missing.
+Going back to just before the damaged segment was the other option. It would keep nothing when the flaw is in the oldest and largest, and would revive deleted documents. The log is still not replayed into such a shard.
+
+The same script found `/_cat/indices` calling an index green that had lost writes, with the count of what was left. The cluster's health was red.
 
 ## A lone log without its mark
 

@@ -55,7 +55,7 @@ With more room its seed, 253988466, took about 205 s with no violation, and that
 ## Left open
 
 - `bin/fuzz sql` stopped on one of its seeds, where four calls of `to_regtype` allocated 105 MB. Each use of the value planned its subqueries again, and an `IN` was three of those. With fewer it took 44 MB, which the fuzzer's hooks still raised past its bound. As one subquery it takes 11. The fuzzer then found that a statement with an unknown name was bound again although the metadata had not changed.
-  It passes its seeds, but stopped after 25,068 inputs on a literal `regtype[]` of a dozen names, each of which is looked up apart. That takes 22 MB, and 67 under its hooks.
+  It passes its seeds, but stopped after 25,068 inputs on a literal `regtype[]` of a dozen names, each of which is looked up apart. That took 22 MB, and 67 under its hooks. One subquery over `unnest` looks them all up since.
 - `GROUP BY date_trunc('hour', at)` outside UTC took 228 ms against 101, in one run before a look-up was taken out.
 
 [What the merged code costs](what-the-fixes-cost.md) has the timings.

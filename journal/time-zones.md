@@ -103,3 +103,8 @@ The later build also has the new engine, so this shows what became slower, and n
 | `GROUP BY date_trunc('hour', at)` | 101 | 228 |
 
 The last looked up the zone's offset twice for each row. It does so once since, which was not timed. In UTC it took 113.
+
+## The newer features
+
+`repro/days_outside_utc_in_every_feature.py` counts the documents of local days, weeks and months in eight zones, against Python's `zoneinfo`. SQL was right everywhere: in joins, views, nested tables and late fields, at a named cut and after a restore.
+A search's `lte` or `gt` of a day was off where the clocks skip midnight, as in Santiago: 192 documents for 184. It added a day to the day's start, which there is 01:00. It takes the next day's start (`DateTextTest`).

@@ -85,7 +85,7 @@ with Cluster(3, "512m", f"-Dcutline.cores=2 -Dcutline.snapshot_root={SCRATCH}/sn
     author.query("CREATE VIEW constant AS SELECT 0 AS n; CREATE VIEW saved AS SELECT k FROM empty")
     links = [http.client.HTTPConnection(c.nodes[2]["http"], timeout=90) for _ in range(len(REQUESTS) + 3)]
     sessions = [Pg(c, 2) for _ in STATEMENTS]
-    for _ in range(40):
+    for _round in range(40):
         for link, (path, body, _) in zip(links, REQUESTS + REQUESTS[:3], strict=True):
             send(link, path.replace("freshness=latest", "freshness=refresh"), body)
             link.getresponse().read()

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One request's session, in which all its statements read one cut. */
@@ -122,28 +121,13 @@ final class Reading implements AutoCloseable {
     }
 
     Targets targets(String names, boolean mayBeMissing) {
-        Function<ClusterState, Targets> in =
-                state -> new Targets(names, mayBeMissing, request.caller(), atItsCut(state));
         Targets targets =
-                foundByLease(in).orElseGet(() -> in.apply(catalog.sync().join()));
+                Targets.in(catalog, state -> new Targets(names, mayBeMissing, request.caller(), atItsCut(state)));
         if (targets.indices().isEmpty() && request.param("allow_no_indices").equals(Optional.of("false"))) {
             throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", names, "]");
         }
         unchecked.add(targets);
         return targets;
-    }
-
-    /** A leased state may lack a new index, and a search of no index takes no cut that would show it. */
-    private Optional<Targets> foundByLease(Function<ClusterState, Targets> in) {
-        try {
-            return Optional.of(in.apply(catalog.leased().join()))
-                    .filter(found -> !found.indices().isEmpty());
-        } catch (CutlineException e) {
-            if (e.code() != ErrorCode.INDEX_NOT_FOUND) {
-                throw e;
-            }
-            return Optional.empty();
-        }
     }
 
     private ClusterState atItsCut(ClusterState now) {

@@ -7,6 +7,7 @@ import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
 import io.cutline.cut.Cut;
+import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import java.util.Comparator;
@@ -43,6 +44,21 @@ public final class Targets {
         this.mayBeMissing = mayBeMissing;
         this.caller = caller;
         indices = resolveIn(state);
+    }
+
+    /** A leased state may lack a new index. A search of no index takes no cut that would show that, so it asks the metadata's leader. */
+    static Targets in(Catalog catalog, Function<ClusterState, Targets> resolve) {
+        try {
+            Targets found = resolve.apply(catalog.leased().join());
+            if (!found.indices.isEmpty()) {
+                return found;
+            }
+        } catch (CutlineException e) {
+            if (e.code() != ErrorCode.INDEX_NOT_FOUND) {
+                throw e;
+            }
+        }
+        return resolve.apply(catalog.sync().join());
     }
 
     private List<IndexInfo> resolveIn(ClusterState state) {
