@@ -1,8 +1,11 @@
 package io.cutline.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.cluster.ClusterNode;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.raft.CheckedFile;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.sql.session.QueryReplay;
@@ -14,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +45,7 @@ final class WarmUp implements AutoCloseable {
     private final Path file;
     private final JoinIndices joinIndices;
     private Samples saved = Samples.NONE;
+    private volatile boolean over;
 
     WarmUp(SqlService sql, JoinIndices joinIndices, Path file) {
         this.joinIndices = joinIndices;
@@ -50,7 +56,13 @@ final class WarmUp implements AutoCloseable {
 
     /** In a new cluster there is nothing to replay, and this takes no time. */
     void run(ClusterNode cluster, List<String> seeds) {
-        cluster.transport().serve(QueryReplay.RECENT, (_, _) -> CompletableFuture.completedFuture(recent.samples()));
+        cluster.transport()
+                .serve(
+                        QueryReplay.RECENT,
+                        (_, _) -> over
+                                ? CompletableFuture.completedFuture(recent.samples())
+                                : CompletableFuture.failedFuture(
+                                        ErrorCode.UNAVAILABLE.error("this node is warming up too")));
         Samples own = takeSaved();
         if (own.equals(REPLAYING)) {
             LOG.warn("not warming up, since this node ended while it last did");
@@ -58,39 +70,64 @@ final class WarmUp implements AutoCloseable {
             recent.adopt(own);
             warmUp(cluster, seeds);
         }
+        over = true;
         save();
         thread.repeat(SAVE_EVERY, this::save);
     }
 
     private void warmUp(ClusterNode cluster, List<String> seeds) {
-        seeds.stream()
+        List<Samples> ofOpenNodes = seeds.stream()
                 .limit(SEEDS_ASKED)
                 .map(seed -> cluster.transport()
                         .callAddress(seed, QueryReplay.RECENT, Rpc.Empty.INSTANCE, ASK_TIMEOUT)
-                        .exceptionally(_ -> Samples.NONE))
+                        .handle((samples, _) -> Optional.ofNullable(samples)))
                 .toList()
-                .forEach(reply -> recent.adopt(reply.join()));
+                .stream()
+                .flatMap(reply -> reply.join().stream())
+                .toList();
+        ofOpenNodes.forEach(recent::adopt);
         Samples samples = recent.samples();
         if (samples.traffic() > 0) {
             save(REPLAYING);
-            replay(cluster, samples.timeToReplay());
+            replay(cluster, samples.timeToReplay(), !ofOpenNodes.isEmpty());
         }
     }
 
-    private void replay(ClusterNode cluster, Duration patience) {
+    private void replay(ClusterNode cluster, Duration patience, boolean othersTakeClients) {
         long startNanos = thread.nanoTime();
         boolean joined = cluster.joined()
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
+        var shards = new OwnShards(cluster, joinIndices);
         int answered = joined
-                ? sql.replay(
-                        QueryReplay.LONGEST.minusNanos(thread.nanoTime() - startNanos), joinIndices::areSavedOnesReady)
+                ? new Opening(shards::areWarming, thread::nanoTime, Uninterruptibles::sleepUninterruptibly)
+                        .run(startNanos, othersTakeClients, limit -> sql.replay(limit, shards::areReady))
                 : 0;
         LOG.info(
                 "warmed up on {} recent queries in {} ms",
                 answered,
                 TimeUnit.NANOSECONDS.toMillis(thread.nanoTime() - startNanos));
+    }
+
+    private record OwnShards(ClusterNode cluster, JoinIndices joinIndices) {
+        boolean areWarming() {
+            return indices().anyMatch(index -> joinIndices.readiness().isWarming(index.uuid()));
+        }
+
+        boolean areReady() {
+            return indices().allMatch(this::areOpen) && joinIndices.areSavedOnesReady() && !areWarming();
+        }
+
+        private boolean areOpen(IndexInfo index) {
+            return index.groupsOn(cluster.transport().self()).stream()
+                    .allMatch(group ->
+                            cluster.data().opened(index, group.firstShard()).isPresent());
+        }
+
+        private Stream<IndexInfo> indices() {
+            return cluster.catalog().state().indices().values().stream();
+        }
     }
 
     private Samples takeSaved() {

@@ -48,6 +48,9 @@ final class SelectTask extends NumbersTask {
 
     @Override
     Outcome read(List<Readers.Position> shards) {
+        if (request.mayDecline() && fragment.isWarming() && !shards.isEmpty() && isWorthAnotherReplica(shards)) {
+            return new Outcome(List.of(), List.of(), 0, List.of(), shards, 0);
+        }
         MemoryAccount account = newContext(memory).account(memory);
         if (asked instanceof ByNumbers.Fetch fetch) {
             NumberScanner scanner = fragment.numberScanner(fetch.key());

@@ -68,8 +68,11 @@ public final class Worker implements AutoCloseable {
         });
     }
 
-    /** Samples a scan on the caller's thread, from those of these shards that are here. None, if one cannot be read. */
+    /** Samples a scan on the caller's thread, from those of these shards that are here. None, if they are warming or one cannot be read. */
     public Sample sample(Fragment.Target target, ScanSpec scan, List<ShardCursor> cursors) {
+        if (store.joinIndices().readiness().isWarming(target.index())) {
+            return Sample.NONE;
+        }
         try (Readers readers = sharedReaders.open(target, cursors)) {
             return readers.opened().isEmpty()
                     ? Sample.NONE

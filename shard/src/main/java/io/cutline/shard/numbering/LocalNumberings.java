@@ -80,11 +80,12 @@ public final class LocalNumberings implements Numberings {
 
     /** After a shard has applied an entry. */
     public void applied(ShardNumberings shard) {
-        if (!shard.awaitsAny()) {
+        if (!shard.awaitsAny() && !shard.isCold()) {
             return;
         }
         if (mode == ProjectionMode.OFF) {
             shard.all().forEach(LocalEpoch::drop);
+            shard.warm();
         } else {
             preparations.add(shard);
         }

@@ -32,8 +32,7 @@ final class Preparations {
             running.add(shard);
             builders.execute(() -> {
                 try {
-                    shard.prepare(_ -> true);
-                    shard.all().forEach(LocalEpoch::warm);
+                    shard.warm();
                 } finally {
                     finished(shard);
                 }

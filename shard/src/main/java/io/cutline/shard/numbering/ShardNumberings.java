@@ -37,6 +37,7 @@ public final class ShardNumberings implements AutoCloseable {
     private final Room room;
 
     private volatile Copies copies;
+    private volatile boolean cold;
     private volatile CompletableFuture<Void> nextEpoch = new CompletableFuture<>();
 
     /** Those that the last commit has, and one that is under way. Their files stay. */
@@ -75,6 +76,7 @@ public final class ShardNumberings implements AutoCloseable {
             }
         }
         copies = new Copies(logged.get(), all);
+        cold = all.stream().anyMatch(LocalEpoch::isStored);
         committed = kept(all);
         sweptFor = committed;
         files.keepOnly(committed);
@@ -144,6 +146,21 @@ public final class ShardNumberings implements AutoCloseable {
 
     boolean awaitsAny() {
         return all().stream().anyMatch(LocalEpoch::isAwaited);
+    }
+
+    /** Whether it opened with epochs whose columns have yet to be laid out. */
+    public boolean isCold() {
+        return cold;
+    }
+
+    /** Prepares all its epochs, and lays out the columns that scans are likely to use. */
+    void warm() {
+        try {
+            prepare(_ -> true);
+            all().forEach(LocalEpoch::warm);
+        } finally {
+            cold = false;
+        }
     }
 
     /** Prepares those that are awaited and wanted, oldest first, since a later one copies from an earlier. */

@@ -305,9 +305,9 @@ final class LuceneShard implements Shard, LiveShard {
         }
     }
 
-    /** Whether it has yet to build the columns that its large segments had when it was last open. */
+    /** Whether it has yet to build the columns that its large segments and its numberings had when it was last open. */
     boolean isCold() {
-        return cold;
+        return cold || numberings.isCold();
     }
 
     List<WarmSet.Depth> depthsScannedSince(long tick) {

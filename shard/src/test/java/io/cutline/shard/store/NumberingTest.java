@@ -21,6 +21,7 @@ import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.KnownNumbers.Verdict;
 import io.cutline.shard.numbering.NumberSet;
@@ -155,6 +156,26 @@ class NumberingTest {
         assertThat(set(Expr.TRUE).numbers()).containsExactly(2, 3, 4, 5);
         assertThat(setAt(before, Expr.TRUE).numbers()).containsExactly(0, 1, 2, 3);
         assertThat(learn(extent().name()).keys()).containsExactly("", "shared", "shared", null, "moved", "");
+    }
+
+    @Test
+    void aLargeShardThatOpensIsWarmingUntilItsNumbersAreBack() throws IOException {
+        Limits roomy = OneShard.ROOMY;
+        copy.close();
+        copy = new NumberedCopy(
+                root.resolve("large"),
+                new Limits(roomy.pool(), roomy.oneMemtableBytes(), roomy.memtableAge(), 1),
+                proposals);
+        apply(document("a", 1));
+        renumber(0);
+        copy.shard.commit();
+        copy.restartOn(copy.folder);
+        copy.background.pass(1);
+
+        Readiness readiness = copy.store.joinIndices().readiness();
+        assertThat(readiness.isWarming(OneShard.INDEX)).isTrue();
+        copy.background.runAll();
+        assertThat(readiness.isWarming(OneShard.INDEX)).isFalse();
     }
 
     @Test

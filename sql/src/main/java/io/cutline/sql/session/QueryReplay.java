@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * Runs recent queries again and drops their rows. A node that starts does this before it takes clients, so that none of them
  * waits while classes load, code is compiled, and columns and projections are built.
  *
- * <p>It runs as many as a node of the cluster did in half a minute, so a quiet cluster's nodes are hardly held up. Each shape gets
+ * <p>It ends once the node is ready and has shown that it answers promptly. At most it runs as many as a node of the cluster did in
+ * half a minute, so a quiet cluster's nodes are hardly held up. Each shape gets
  * an equal share of the time, so a heavy one runs seldom. Only queries that were answered in full were ever noted.
  *
  * <p>It runs as upkeep. Its scans go to other nodes too, and those have no time to spare while they stand in for this one.
@@ -42,11 +43,17 @@ public final class QueryReplay {
     public static final Rpc<Rpc.Empty, Samples> RECENT =
             Rpc.of("sql.recent", Rpc.Lane.QUERY, Rpc.Empty.class, Samples.class);
 
-    /** A node that starts keeps its clients out for no longer than this. */
+    /** No replay takes longer than this. */
     public static final Duration LONGEST = Duration.ofSeconds(20);
 
     private static final Logger LOG = LoggerFactory.getLogger(QueryReplay.class);
     private static final int THREADS = 4;
+
+    private static final long PROMPT_NANOS = Duration.ofMillis(100).toNanos();
+    private static final int PROMPT_ANSWERS_NEEDED = 200;
+
+    /** A heavy query is late however warm the node is, but it runs so seldom that the others make up for it. */
+    private static final int PROMPT_ANSWERS_LOST_BY_A_LATE_ONE = 8;
 
     /** After a restart of all nodes, the shards take some seconds to give a first cut. */
     private static final Duration PAUSE_FOR_A_CUT = Duration.ofMillis(100);
@@ -66,6 +73,7 @@ public final class QueryReplay {
 
     private int runsLeft;
     private boolean wasReady;
+    private int promptAnswers;
     private volatile long endNanos;
 
     QueryReplay(SqlService.Host host, Samples samples, Duration limit, BooleanSupplier isReady) {
@@ -97,15 +105,19 @@ public final class QueryReplay {
             Shape shape = next.get();
             long startNanos = host.scheduler().nanoTime();
             if (answers(shape.samples().get(shape.runs() % shape.samples().size()))) {
+                long tookNanos = host.scheduler().nanoTime() - startNanos;
+                noteAnswer(tookNanos);
                 // The first run pays for everything that is cold, and says little of the query.
-                long tookNanos = shape.runs() == 0 ? 0 : host.scheduler().nanoTime() - startNanos;
-                putBack(new Shape(shape.samples(), shape.runs() + 1, shape.spentNanos() + tookNanos));
+                long spentNanos = shape.runs() == 0 ? 0 : shape.spentNanos() + tookNanos;
+                putBack(new Shape(shape.samples(), shape.runs() + 1, spentNanos));
             }
         }
     }
 
     private synchronized Optional<Shape> take() {
-        return !waiting.isEmpty() && runsLeft-- > 0 ? Optional.of(waiting.remove()) : Optional.empty();
+        return promptAnswers < PROMPT_ANSWERS_NEEDED && !waiting.isEmpty() && runsLeft-- > 0
+                ? Optional.of(waiting.remove())
+                : Optional.empty();
     }
 
     private synchronized void putBack(Shape shape) {
@@ -122,7 +134,6 @@ public final class QueryReplay {
                 // One batch is enough, however long the answer.
                 session.execute(query, Lists.map(sample.parameters(), Expr.Literal::value))
                         .next();
-                noteAnswer();
                 return true;
             } catch (CutlineException e) {
                 LOG.debug("A query failed when it was replayed", e);
@@ -136,9 +147,12 @@ public final class QueryReplay {
     }
 
     /** A cluster that is still starting answers nothing, or not as it will, so the time until then has warmed little. */
-    private synchronized void noteAnswer() {
+    private synchronized void noteAnswer(long tookNanos) {
         answered.incrementAndGet();
-        if (!wasReady) {
+        if (wasReady) {
+            promptAnswers =
+                    Math.max(0, promptAnswers + (tookNanos <= PROMPT_NANOS ? 1 : -PROMPT_ANSWERS_LOST_BY_A_LATE_ONE));
+        } else {
             wasReady = isReady.getAsBoolean();
             endNanos = after(timeToReplay);
         }

@@ -77,6 +77,26 @@ class QueryReplayTest {
     }
 
     @Test
+    void aNodeThatAnswersPromptlyStopsSoon() {
+        service.recentQueries().adopt(after(1000, ofMillis(20)));
+
+        assertThat(replay(ofSeconds(1), ofMillis(10))).isEqualTo(201);
+    }
+
+    @Test
+    void promptAnswersCountOnlyOnceTheNodeIsReadyAndHasStoppedGivingLateOnes() {
+        service.recentQueries().adopt(after(1000, ofMillis(20)));
+        returning.whileBinding = () -> {
+            boolean late = returning.queries.size() < 400 && returning.queries.size() % 8 == 7;
+            returning.nanoTime += ofMillis(late ? 200 : 1).toNanos();
+        };
+
+        assertThat(service.replay(QueryReplay.LONGEST, () -> true)).isEqualTo(600);
+        assertThat(service.replay(QueryReplay.LONGEST, () -> returning.queries.size() >= 900))
+                .isEqualTo(500);
+    }
+
+    @Test
     void howeverBusyTheClusterTheReplayEnds() {
         service.recentQueries().adopt(after(100, ofSeconds(1)));
         assertThat(replay(ofSeconds(1), ofSeconds(1))).isEqualTo(20);
