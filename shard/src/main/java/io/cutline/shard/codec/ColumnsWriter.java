@@ -5,6 +5,7 @@ import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.DocValuesConsumer;
 import org.apache.lucene.codecs.DocValuesProducer;
 import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentWriteState;
@@ -37,6 +38,23 @@ final class ColumnsWriter extends DocValuesConsumer {
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(file);
             throw e;
+        }
+    }
+
+    /** A lone draft needs no new numbers for its entries or keywords. */
+    @Override
+    public void merge(MergeState state) throws IOException {
+        if (state.docValuesProducers.length != 1 || !(state.docValuesProducers[0] instanceof Draft.Columns draft)) {
+            super.merge(state);
+            return;
+        }
+        for (FieldInfo field : state.mergeFieldInfos) {
+            switch (field.getDocValuesType()) {
+                case NUMERIC -> addNumericField(field, draft);
+                case BINARY -> addBinaryField(field, draft);
+                case SORTED -> addSortedField(field, draft);
+                case NONE, SORTED_NUMERIC, SORTED_SET -> {}
+            }
         }
     }
 

@@ -2,16 +2,12 @@ package io.cutline.shard.codec;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.codecs.DocValuesProducer;
 import org.apache.lucene.codecs.FieldsProducer;
 import org.apache.lucene.codecs.KnnVectorsReader;
@@ -21,20 +17,15 @@ import org.apache.lucene.codecs.StoredFieldsReader;
 import org.apache.lucene.codecs.TermVectorsReader;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.CodecReader;
-import org.apache.lucene.index.DocValuesSkipIndexType;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.EmptyDocValuesProducer;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
-import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafMetaData;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.index.StoredFieldVisitor;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.VectorEncoding;
-import org.apache.lucene.index.VectorSimilarityFunction;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
@@ -48,40 +39,53 @@ public final class Draft extends CodecReader {
     private static final int BYTES_PER_VALUE = 24;
     private static final int BYTES_PER_KEYWORD = 64;
 
-    private final Analyzer analyzer;
     private final Sort order;
     private final Map<String, DraftField> fields = new LinkedHashMap<>();
+    private DraftField last = new DraftField("");
     private int entries;
     private long bytes;
 
     /** Null until all have been added. */
     private FieldInfos infos;
 
+    /** A field that is inverted. */
+    public interface Text {
+        /** @param words is given each word in turn, and says whether it is the first of its spelling */
+        void split(Predicate<BytesRef> words) throws IOException;
+    }
+
     private static final class DraftField {
+        final String name;
         final DraftColumn values = new DraftColumn();
         DocValuesType kind = DocValuesType.NONE;
 
         /** Null unless it is inverted. */
         DraftColumn words;
+
+        /** The one that last came after it, since entries mostly have the same fields. */
+        DraftField next = this;
+
+        DraftField(String name) {
+            this.name = name;
+        }
     }
 
     /** @param order in which the entries come */
-    public Draft(Analyzer analyzer, Sort order) {
-        this.analyzer = analyzer;
+    public Draft(Sort order) {
         this.order = order;
     }
 
-    /** Each field is a doc value, or else words, without norms or frequencies. */
+    /** Each field is a doc value, or else a {@link Text}. */
     public void add(List<IndexableField> entry) throws IOException {
         for (IndexableField given : entry) {
-            DraftField field = fields.computeIfAbsent(given.name(), _ -> new DraftField());
+            DraftField field = nextField(given.name());
             DocValuesType kind = given.fieldType().docValuesType();
             switch (kind) {
                 case NUMERIC ->
                     field.values.addNumber(entries, given.numericValue().longValue());
                 case BINARY -> field.values.addText(entries, given.binaryValue());
                 case SORTED -> addKeyword(given.binaryValue(), field.values);
-                case NONE -> addWords(given, field);
+                case NONE -> addWords((Text) given, field);
                 case SORTED_NUMERIC, SORTED_SET -> throw new IllegalArgumentException(kind.name());
             }
             bytes += BYTES_PER_VALUE + (given.binaryValue() == null ? 0 : given.binaryValue().length);
@@ -90,21 +94,26 @@ public final class Draft extends CodecReader {
         entries++;
     }
 
-    private void addWords(IndexableField text, DraftField field) throws IOException {
-        field.words = field.words == null ? new DraftColumn() : field.words;
-        try (TokenStream words = text.tokenStream(analyzer, null)) {
-            TermToBytesRefAttribute word = words.getAttribute(TermToBytesRefAttribute.class);
-            words.reset();
-            while (words.incrementToken()) {
-                addKeyword(word.getBytesRef(), field.words);
-                bytes += BYTES_PER_VALUE;
-            }
-            words.end();
+    private DraftField nextField(String name) {
+        if (!last.next.name.equals(name)) {
+            last.next = fields.computeIfAbsent(name, DraftField::new);
         }
+        last = last.next;
+        return last;
     }
 
-    private void addKeyword(BytesRef keyword, DraftColumn column) {
-        bytes += column.addKeyword(entries, keyword) ? BYTES_PER_KEYWORD + keyword.length : 0;
+    private void addWords(Text text, DraftField field) throws IOException {
+        field.words = field.words == null ? new DraftColumn() : field.words;
+        text.split(word -> {
+            bytes += BYTES_PER_VALUE;
+            return addKeyword(word, field.words);
+        });
+    }
+
+    private boolean addKeyword(BytesRef keyword, DraftColumn column) {
+        boolean isNew = column.addKeyword(entries, keyword);
+        bytes += isNew ? BYTES_PER_KEYWORD + keyword.length : 0;
+        return isNew;
     }
 
     /** An estimate. */
@@ -117,26 +126,7 @@ public final class Draft extends CodecReader {
         List<FieldInfo> all = new ArrayList<>();
         fields.forEach((name, field) -> {
             Stream.of(field.values, field.words).filter(Objects::nonNull).forEach(DraftColumn::sortKeywords);
-            boolean inverted = field.words != null;
-            all.add(new FieldInfo(
-                    name,
-                    all.size(),
-                    false,
-                    inverted,
-                    false,
-                    inverted ? IndexOptions.DOCS : IndexOptions.NONE,
-                    field.kind,
-                    DocValuesSkipIndexType.NONE,
-                    -1,
-                    new HashMap<>(),
-                    0,
-                    0,
-                    0,
-                    0,
-                    VectorEncoding.FLOAT32,
-                    VectorSimilarityFunction.EUCLIDEAN,
-                    false,
-                    false));
+            all.add(UnwrittenFields.info(name, all.size(), field.kind, field.words != null));
         });
         infos = new FieldInfos(all.toArray(FieldInfo[]::new));
         return this;
@@ -144,25 +134,28 @@ public final class Draft extends CodecReader {
 
     @Override
     public DocValuesProducer getDocValuesReader() {
-        return new EmptyDocValuesProducer() {
-            @Override
-            public NumericDocValues getNumeric(FieldInfo field) throws IOException {
-                return fields.get(field.name).values.values().new AsNumbers();
-            }
+        return new Columns();
+    }
 
-            @Override
-            public BinaryDocValues getBinary(FieldInfo field) throws IOException {
-                return fields.get(field.name).values.values().new AsTexts();
-            }
+    /** They are as the segment is to have them. */
+    final class Columns extends EmptyDocValuesProducer {
+        @Override
+        public NumericDocValues getNumeric(FieldInfo field) throws IOException {
+            return fields.get(field.name).values.values().new AsNumbers();
+        }
 
-            @Override
-            public SortedDocValues getSorted(FieldInfo field) throws IOException {
-                return fields.get(field.name).values.values().new AsKeywords();
-            }
+        @Override
+        public BinaryDocValues getBinary(FieldInfo field) throws IOException {
+            return fields.get(field.name).values.values().new AsTexts();
+        }
 
-            @Override
-            public void checkIntegrity() {}
-        };
+        @Override
+        public SortedDocValues getSorted(FieldInfo field) throws IOException {
+            return fields.get(field.name).values.values().new AsKeywords();
+        }
+
+        @Override
+        public void checkIntegrity() {}
     }
 
     @Override
@@ -171,28 +164,7 @@ public final class Draft extends CodecReader {
                 .filter(name -> fields.get(name).words != null)
                 .sorted()
                 .toList();
-        return new FieldsProducer() {
-            @Override
-            public Iterator<String> iterator() {
-                return names.iterator();
-            }
-
-            @Override
-            public Terms terms(String name) {
-                return names.contains(name) ? new DraftTerms(fields.get(name).words) : null;
-            }
-
-            @Override
-            public int size() {
-                return names.size();
-            }
-
-            @Override
-            public void checkIntegrity() {}
-
-            @Override
-            public void close() {}
-        };
+        return UnwrittenFields.postings(names, name -> new DraftTerms(fields.get(name).words));
     }
 
     @Override

@@ -18,38 +18,52 @@ final class DraftColumn {
     private int[] entries = {};
     private long[] numbers = {};
 
-    /** The number of each value among the distinct ones, which becomes its ordinal when those are sorted. */
+    /** The number of each value among the distinct ones, which becomes its ordinal when those are sorted. Of a text, its place in {@code texts}. */
     private int[] ordinals = {};
 
-    /** Null until there is one. */
+    /** Null until there is one. Neighbours that are equal, as shapes mostly are, share a place. */
     private BytesRefArray texts;
 
+    private final BytesRefBuilder lastText = new BytesRefBuilder();
     private int[] sorted;
     private int size;
 
     void addNumber(int entry, long number) {
         int at = add(entry);
-        numbers = numbers.length > at ? numbers : Arrays.copyOf(numbers, entries.length);
+        if (at == numbers.length) {
+            numbers = Arrays.copyOf(numbers, entries.length);
+        }
         numbers[at] = number;
     }
 
     void addText(int entry, BytesRef text) {
-        add(entry);
-        texts = texts == null ? new BytesRefArray(Counter.newCounter()) : texts;
-        texts.append(text);
+        if (texts == null || !lastText.get().bytesEquals(text)) {
+            texts = texts == null ? new BytesRefArray(Counter.newCounter()) : texts;
+            texts.append(text);
+            lastText.copyBytes(text);
+        }
+        addOrdinal(entry, texts.size() - 1);
     }
 
     /** Says whether it is the first of its spelling. */
     boolean addKeyword(int entry, BytesRef keyword) {
         int known = distinct.size();
+        addOrdinal(entry, distinct.intern(keyword));
+        return distinct.size() > known;
+    }
+
+    private void addOrdinal(int entry, int ordinal) {
         int at = add(entry);
-        ordinals = ordinals.length > at ? ordinals : Arrays.copyOf(ordinals, entries.length);
-        ordinals[at] = distinct.intern(keyword);
-        return ordinals[at] == known;
+        if (at == ordinals.length) {
+            ordinals = Arrays.copyOf(ordinals, entries.length);
+        }
+        ordinals[at] = ordinal;
     }
 
     private int add(int entry) {
-        entries = entries.length > size ? entries : Arrays.copyOf(entries, 2 * size + 8);
+        if (size == entries.length) {
+            entries = Arrays.copyOf(entries, 2 * size + 8);
+        }
         entries[size] = entry;
         return size++;
     }
@@ -116,7 +130,7 @@ final class DraftColumn {
             Texts.Reader texts() {
                 BytesRefBuilder spare = new BytesRefBuilder();
                 BytesRef shared = new BytesRef();
-                return at -> sorted.length > 0 ? keyword(at, shared) : texts.get(spare, at);
+                return at -> sorted.length > 0 ? keyword(at, shared) : texts.get(spare, ordinals[at]);
             }
 
             @Override

@@ -52,8 +52,12 @@ final class Pieces {
         int slot = slotOf(key, sample, from, to);
         if (keys[slot] != 0) {
             uses[numbers[slot]] += times;
-            return;
+        } else {
+            insert(slot, key, from, to, times);
         }
+    }
+
+    private void insert(int slot, long key, int from, int to, int times) {
         if (size == starts.length) {
             starts = ArrayUtil.growExact(starts, keys.length / 2 + 1);
             lengths = ArrayUtil.growExact(lengths, starts.length);
@@ -71,16 +75,17 @@ final class Pieces {
 
     /** The number of a text, which joins the sample if it is new. Only where the sample began empty. */
     int intern(BytesRef text) {
-        int piece = find(text.bytes, text.offset, text.offset + text.length);
-        if (piece != NONE) {
-            return piece;
+        long key = keyOf(text.bytes, text.offset, text.offset + text.length);
+        int slot = slotOf(key, text.bytes, text.offset, text.offset + text.length);
+        if (keys[slot] != 0) {
+            return numbers[slot];
         }
         int from = size == 0 ? 0 : starts[size - 1] + lengths[size - 1];
         if (from + text.length > sample.length) {
             sample = Arrays.copyOf(sample, from + from / 2 + text.length);
         }
         System.arraycopy(text.bytes, text.offset, sample, from, text.length);
-        add(from, from + text.length, 1);
+        insert(slot, key, from, from + text.length, 1);
         return size - 1;
     }
 
@@ -104,8 +109,8 @@ final class Pieces {
             return SeededHash.of(text, from, to) | Long.MIN_VALUE;
         }
         long eight = from + Long.BYTES <= text.length
-                ? (long) BitUtil.VH_LE_LONG.get(text, from)
-                : (long) BitUtil.VH_LE_LONG.get(Arrays.copyOfRange(text, from, from + Long.BYTES), 0);
+                ? eightAt(text, from)
+                : eightAt(Arrays.copyOfRange(text, from, from + Long.BYTES), 0);
         return (1L << bits) | (eight & ((1L << bits) - 1));
     }
 
@@ -121,8 +126,19 @@ final class Pieces {
         return (int) (((key * SCATTER) >>> Integer.SIZE) ^ Math.multiplyHigh(key, SCATTER)) & (keys.length - 1);
     }
 
+    /** Of a stretch that is too long to be its own key. */
     private boolean equals(int piece, byte[] text, int from, int to) {
-        return Arrays.equals(sample, starts[piece], starts[piece] + lengths[piece], text, from, to);
+        int start = starts[piece];
+        int end = start + lengths[piece];
+        if (end - start != to - from || to - from > 2 * Long.BYTES) {
+            return Arrays.equals(sample, start, end, text, from, to);
+        }
+        return eightAt(sample, start) == eightAt(text, from)
+                && eightAt(sample, end - Long.BYTES) == eightAt(text, to - Long.BYTES);
+    }
+
+    private static long eightAt(byte[] text, int at) {
+        return (long) BitUtil.VH_LE_LONG.get(text, at);
     }
 
     private void grow() {

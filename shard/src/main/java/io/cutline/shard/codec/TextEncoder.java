@@ -13,6 +13,11 @@ final class TextEncoder {
     /** Whether a reader would put a space before a word that came now. */
     private boolean afterWord;
 
+    /** The last text that was one symbol, as most shapes are, or null. */
+    private BytesRef wholeText;
+
+    private int wholeSymbol;
+
     TextEncoder(Vocabulary vocabulary, Huffman code, BitWriter out) {
         this.vocabulary = vocabulary;
         this.out = out;
@@ -22,7 +27,11 @@ final class TextEncoder {
 
     void add(BytesRef text) throws IOException {
         afterWord = false;
-        add(0, text.bytes, text.offset, text.offset + text.length);
+        if (wholeText != null && wholeText.bytesEquals(text)) {
+            put(wholeSymbol);
+        } else {
+            add(0, text.bytes, text.offset, text.offset + text.length);
+        }
     }
 
     private void add(int level, byte[] text, int from, int to) throws IOException {
@@ -39,8 +48,12 @@ final class TextEncoder {
             int symbol = vocabulary.symbolOf(level, text, at, end);
             if (symbol == Pieces.NONE) {
                 add(level + 1, text, at, end);
-            } else {
-                put(symbol);
+                continue;
+            }
+            put(symbol);
+            if (level == 0 && at == from && end == to) {
+                wholeText = vocabulary.spelling(symbol);
+                wholeSymbol = symbol;
             }
         }
     }

@@ -1,13 +1,13 @@
 package io.cutline.shard.part;
 
 import io.cutline.shard.codec.IdFinder;
+import io.cutline.shard.codec.UnwrittenFields;
 import io.cutline.shard.shape.Cell;
 import io.cutline.shard.shape.ShapeCutter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.StreamSupport;
@@ -16,19 +16,14 @@ import org.apache.lucene.codecs.FieldsProducer;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.DocValuesSkipIndexType;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.EmptyDocValuesProducer;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.FilterBinaryDocValues;
 import org.apache.lucene.index.FilterNumericDocValues;
-import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedDocValues;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.VectorEncoding;
-import org.apache.lucene.index.VectorSimilarityFunction;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IORunnable;
@@ -59,25 +54,7 @@ public final class Conversion extends NeededEntries {
     }
 
     private static FieldInfo column(String name, int number, DocValuesType kind) {
-        return new FieldInfo(
-                name,
-                number,
-                false,
-                false,
-                false,
-                IndexOptions.NONE,
-                kind,
-                DocValuesSkipIndexType.NONE,
-                -1,
-                new HashMap<>(),
-                0,
-                0,
-                0,
-                0,
-                VectorEncoding.FLOAT32,
-                VectorSimilarityFunction.EUCLIDEAN,
-                false,
-                false);
+        return UnwrittenFields.info(name, number, kind, false);
     }
 
     /**
@@ -217,29 +194,9 @@ public final class Conversion extends NeededEntries {
     @Override
     public FieldsProducer getPostingsReader() {
         FieldsProducer all = in.getPostingsReader();
-        return new FieldsProducer() {
-            @Override
-            public Iterator<String> iterator() {
-                return StreamSupport.stream(all.spliterator(), false)
-                        .filter(field -> !field.equals(OlderLayout.ID))
-                        .iterator();
-            }
-
-            @Override
-            public Terms terms(String field) throws IOException {
-                return field.equals(OlderLayout.ID) ? null : all.terms(field);
-            }
-
-            @Override
-            public int size() {
-                return all.size() - 1;
-            }
-
-            @Override
-            public void checkIntegrity() {}
-
-            @Override
-            public void close() {}
-        };
+        List<String> names = StreamSupport.stream(all.spliterator(), false)
+                .filter(field -> !field.equals(OlderLayout.ID))
+                .toList();
+        return UnwrittenFields.postings(names, all::terms);
     }
 }

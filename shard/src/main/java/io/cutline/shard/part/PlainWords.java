@@ -5,6 +5,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.UnicodeUtil;
 
 /** Gives the words that {@link Words#ANALYZER} would, for a text in ASCII whose words are plainly its runs of letters and digits. */
 final class PlainWords extends TokenStream {
@@ -21,6 +22,8 @@ final class PlainWords extends TokenStream {
     }
 
     private final CharTermAttribute word = addAttribute(CharTermAttribute.class);
+    private final BytesRef inText = new BytesRef();
+    private final BytesRef lowered = new BytesRef(StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH);
     private byte[] text;
     private int at;
     private int end;
@@ -28,6 +31,7 @@ final class PlainWords extends TokenStream {
     /** False if the text is not such. */
     boolean start(BytesRef utf8) {
         text = utf8.bytes;
+        inText.bytes = text;
         at = utf8.offset;
         end = utf8.offset + utf8.length;
         int wordStart = at;
@@ -52,18 +56,34 @@ final class PlainWords extends TokenStream {
         return character >= 0 && LOWER_CASE[character] != 0;
     }
 
+    /** Null after the last. Each call may overwrite what the one before gave. */
+    BytesRef next() {
+        int from = at;
+        while (from < end && LOWER_CASE[text[from]] == 0) {
+            from++;
+        }
+        int to = from;
+        int changed = 0;
+        for (; to < end && LOWER_CASE[text[to]] != 0; to++) {
+            changed |= LOWER_CASE[text[to]] ^ text[to];
+        }
+        at = to;
+        BytesRef next = changed == 0 ? inText : lowered;
+        inText.offset = from;
+        next.length = to - from;
+        for (int i = 0; changed != 0 && i < next.length; i++) {
+            lowered.bytes[i] = (byte) LOWER_CASE[text[from + i]];
+        }
+        return to > from ? next : null;
+    }
+
     @Override
     public boolean incrementToken() {
-        while (at < end && LOWER_CASE[text[at]] == 0) {
-            at++;
-        }
         clearAttributes();
-        char[] letters = word.resizeBuffer(StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH);
-        int length = 0;
-        while (at < end && LOWER_CASE[text[at]] != 0) {
-            letters[length++] = LOWER_CASE[text[at++]];
+        BytesRef next = next();
+        if (next != null) {
+            word.setLength(UnicodeUtil.UTF8toUTF16(next, word.resizeBuffer(next.length)));
         }
-        word.setLength(length);
-        return length > 0;
+        return next != null;
     }
 }

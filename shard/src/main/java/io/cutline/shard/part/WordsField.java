@@ -1,8 +1,10 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.expr.value.Words;
+import io.cutline.shard.codec.Draft;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -17,7 +19,7 @@ import org.apache.lucene.util.BytesRef;
  * A text's words, for Lucene to index. A segment cannot end in the middle of a document, so once there is {@link Crowding} the
  * rest are left out, and the text is listed under {@link #UNFINISHED}.
  */
-final class WordsField extends Field {
+final class WordsField extends Field implements Draft.Text {
     /** No word is a space. A search must read the texts that have this term. */
     static final String UNFINISHED = " ";
 
@@ -45,6 +47,38 @@ final class WordsField extends Field {
         return splitter.plain.start(text)
                 ? splitter.plainUntilCrowded
                 : new UntilCrowded(analyzer.tokenStream(name(), Words.readerOf(text)), splitter);
+    }
+
+    @Override
+    public void split(Predicate<BytesRef> words) throws IOException {
+        if (splitter.plain.start(text)) {
+            BytesRef word = splitter.plain.next();
+            while (word != null && offer(word, words)) {
+                word = splitter.plain.next();
+            }
+            return;
+        }
+        try (TokenStream tokens = Words.ANALYZER.tokenStream(name(), Words.readerOf(text))) {
+            TermToBytesRefAttribute word = tokens.getAttribute(TermToBytesRefAttribute.class);
+            tokens.reset();
+            boolean more = true;
+            while (more) {
+                more = tokens.incrementToken() && offer(word.getBytesRef(), words);
+            }
+            tokens.end();
+        }
+    }
+
+    /** Says whether another may follow. A word that has come before adds nothing to the crowding. */
+    private boolean offer(BytesRef word, Predicate<BytesRef> words) {
+        if (words.test(word)) {
+            splitter.crowding.add(splitter.position, word);
+        }
+        if (splitter.crowding.isCrowded()) {
+            var _ = words.test(new BytesRef(UNFINISHED));
+            return false;
+        }
+        return true;
     }
 
     /** Makes the fields of one position in a mapping. */

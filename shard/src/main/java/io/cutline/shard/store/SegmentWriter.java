@@ -191,7 +191,7 @@ final class SegmentWriter implements Closeable {
 
     /** One segment, of as many of the entries as fit. */
     private void writeDraft(Iterator<List<IndexableField>> entries, Crowding crowding) throws IOException {
-        Draft draft = new Draft(Words.ANALYZER, SegmentLayout.ORDER);
+        Draft draft = new Draft(SegmentLayout.ORDER);
         do {
             Deferrable.giveWay(() -> false);
             draft.add(entries.next());
