@@ -1,6 +1,6 @@
 package io.cutline.raft;
 
-import io.cutline.raft.ModelRaft.Entry;
+import io.cutline.raft.ModelCalls.Entry;
 import java.util.ArrayList;
 import java.util.List;
 

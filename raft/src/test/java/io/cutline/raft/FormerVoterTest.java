@@ -26,7 +26,7 @@ class FormerVoterTest {
         public void elected(long term) {}
 
         @Override
-        public void applied(int index, ModelRaft.Entry entry) {}
+        public void applied(int index, ModelCalls.Entry entry) {}
     }
 
     private static ModelRaft start(Simulation sim, String name, List<String> members) {
@@ -42,7 +42,7 @@ class FormerVoterTest {
     }
 
     private static ModelRaft start(Simulation sim, String name, List<String> members, Owner owner, Disk disk) {
-        return new ModelRaft(sim.start(name), disk, members, sim.random(), ModelRaft.Bug.NONE, owner);
+        return new ModelRaft(sim.start(name), disk, members, sim.random(), Bug.NONE, owner);
     }
 
     static List<List<String>> targets() {
@@ -95,7 +95,7 @@ class FormerVoterTest {
                 behind.expectMembers(roll);
             }
             Disk newcomers = kept.duplicate();
-            newcomers.log.add(new ModelRaft.Entry(newcomers.term, 0, NOW, List.of()));
+            newcomers.log.add(new ModelCalls.Entry(newcomers.term, 0, NOW, List.of()));
 
             start(sim, "a", roll.members(), owner, new Disk());
             start(sim, "d", PAIR);
@@ -125,7 +125,7 @@ class FormerVoterTest {
             sim.run(Duration.ofMinutes(1));
 
             Disk newcomers = kept.duplicate();
-            newcomers.log.add(new ModelRaft.Entry(newcomers.term, 0, NOW, List.of()));
+            newcomers.log.add(new ModelCalls.Entry(newcomers.term, 0, NOW, List.of()));
             ModelRaft newcomer = start(sim, "c", PAIR, owner, newcomers);
             sim.node("c").orElseThrow().pause();
             start(sim, "a", PAIR, owner, new Disk());

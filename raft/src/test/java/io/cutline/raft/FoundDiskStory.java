@@ -1,6 +1,5 @@
 package io.cutline.raft;
 
-import io.cutline.raft.ModelRaft.Bug;
 import java.time.Duration;
 import java.util.Optional;
 

@@ -1,7 +1,6 @@
 package io.cutline.raft;
 
-import io.cutline.raft.ModelRaft.Bug;
-import io.cutline.raft.ModelRaft.Entry;
+import io.cutline.raft.ModelCalls.Entry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,10 @@
 package io.cutline.raft;
 
-import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.raft.ModelCalls.Append;
+import io.cutline.raft.ModelCalls.Entry;
+import io.cutline.raft.ModelCalls.Reply;
+import io.cutline.raft.ModelCalls.Vote;
 import io.cutline.raft.recovery.Admissions;
 import io.cutline.raft.recovery.Canvass;
 import io.cutline.raft.recovery.LogView;
@@ -32,54 +35,6 @@ import java.util.stream.Stream;
  * never forgets what a follower acknowledged, which both make things harder. Voters change as they do in Ratis.
  */
 final class ModelRaft implements LogView {
-    enum Bug {
-        NONE,
-        /** Plain Raft. */
-        NO_GATE,
-        /** A leader admits a replica on its own word. */
-        MARKER_NOT_COMMITTED,
-        /** An admitted replica votes before it has caught up. */
-        TRUSTED_ON_ADMISSION,
-        /** A recovery election needs only a majority. */
-        ELECTION_BY_A_MAJORITY,
-        RECOVERING_REPLICA_CONFIRMS,
-        /** A replica is refilled with the entries that once made it the only voter. */
-        REFILLED_WITH_ITS_TIME_ALONE,
-        /** A voter that is joining or leaving gets entries as soon as any other. */
-        NO_REPLICATION_LIMIT,
-        /** A replica votes only if its own log names both the candidate and itself, as in Ratis. */
-        VOTES_BY_CONFIGURATION,
-        /** Likewise, and a recovery election is left out because of a voter that has stopped voting. */
-        STOPPED_VOTER_COUNTED,
-        /** A newcomer is made a voter before it may vote. */
-        JOINS_UNTRUSTED,
-        /** A recovery election asks only the voters that the log names. */
-        LOGGED_VOTERS_SUFFICE,
-        /** A learner is sent entries at once, and stands in for a voter in committing them. */
-        LEARNER_COUNTED,
-        /** A learner answers reads as soon as it has started, on whatever its disk holds. */
-        LEARNER_TRUSTED_AT_ONCE
-    }
-
-    /** Only a configuration has voters. */
-    public record Entry(long term, long value, List<String> current, List<String> previous) {
-        Voters voters() {
-            return new Voters(current, previous);
-        }
-
-        /** A leader may send an old configuration with other voters in it. */
-        boolean isSameAs(Entry other) {
-            return term == other.term && value == other.value;
-        }
-    }
-
-    public record Vote(long term, Machine.Position last, Optional<Long> incumbent) {}
-
-    public record Append(
-            long term, RecoveryGate.Pass pass, Machine.Position previous, List<Entry> entries, long commit) {}
-
-    public record Reply(long term, boolean agreed, Optional<RecoveryGate.Refusal> refusal) {}
-
     /** Says who should vote, and is told of what the invariants are about. */
     interface Owner {
         List<String> target();
@@ -98,8 +53,6 @@ final class ModelRaft implements LogView {
     }
 
     private static final UUID GROUP = new UUID(0, 0);
-    private static final Rpc<Vote, Reply> VOTE = Rpc.of("vote", Rpc.Lane.CONTROL, Vote.class, Reply.class);
-    private static final Rpc<Append, Reply> APPEND = Rpc.of("append", Rpc.Lane.WRITE, Append.class, Reply.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final long ELECTION_NANOS = 1_000_000_000;
     private static final int BATCH = 3;
@@ -154,8 +107,8 @@ final class ModelRaft implements LogView {
                 (_, incumbent) -> isTrustedAs(incumbent) || bug == Bug.RECOVERING_REPLICA_CONFIRMS
                         ? OptionalLong.of(disk.term)
                         : OptionalLong.empty());
-        transport.serve(VOTE, (from, vote) -> CompletableFuture.completedFuture(onVote(from, vote)));
-        transport.serve(APPEND, (from, append) -> CompletableFuture.completedFuture(onAppend(from, append)));
+        transport.serve(ModelCalls.VOTE, (from, vote) -> CompletableFuture.completedFuture(onVote(from, vote)));
+        transport.serve(ModelCalls.APPEND, (from, append) -> CompletableFuture.completedFuture(onAppend(from, append)));
         transport.serve(RecoveryElection.REPORT, (_, _) -> CompletableFuture.completedFuture(report()));
         recoveryElection = new RecoveryElection(GROUP, transport, node, this, gate, admissions);
         transport.serve(
@@ -254,7 +207,11 @@ final class ModelRaft implements LogView {
         }
         for (String peer : peers()) {
             transport
-                    .call(peer, VOTE, new Vote(term, last(), gate.incumbents().of(peer)), TIMEOUT)
+                    .call(
+                            peer,
+                            ModelCalls.VOTE,
+                            new Vote(term, last(), gate.incumbents().of(peer)),
+                            TIMEOUT)
                     .thenAccept(reply -> {
                         see(reply.term());
                         boolean decided = voters.isQuorum(votes);
@@ -420,7 +377,7 @@ final class ModelRaft implements LogView {
                 .mapToObj(index -> entryFor(peer, index))
                 .toList();
         Append append = new Append(term, admissions.pass(peer, term), at(from - 1), entries, commit);
-        transport.call(peer, APPEND, append, TIMEOUT).thenAccept(reply -> {
+        transport.call(peer, ModelCalls.APPEND, append, TIMEOUT).thenAccept(reply -> {
             see(reply.term());
             if (!leads() || disk.term != term) {
                 return;

@@ -3,7 +3,6 @@ package io.cutline.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
-import io.cutline.raft.ModelRaft.Bug;
 import io.cutline.raft.recovery.Voters;
 import io.cutline.simulation.Seeds;
 import java.time.Duration;

@@ -1,7 +1,6 @@
 package io.cutline.raft;
 
-import io.cutline.raft.ModelRaft.Bug;
-import io.cutline.raft.ModelRaft.Entry;
+import io.cutline.raft.ModelCalls.Entry;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.cutline.raft;
 
-import io.cutline.raft.ModelRaft.Bug;
 import io.cutline.raft.recovery.RecoveryElection;
 import io.cutline.simulation.SimNode;
 import java.time.Duration;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -263,175 +264,46 @@ public record ClusterState(
         return new Ancestry(version, history());
     }
 
+    private ClusterState with(Consumer<StateDraft> change) {
+        StateDraft draft = new StateDraft(this);
+        change.accept(draft);
+        return draft.toState();
+    }
+
     public ClusterState withHistory(History history) {
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                Optional.of(history),
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.past = Optional.of(history));
     }
 
     public ClusterState withLastServed(List<LastServed> notes) {
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                notes,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.lastServed = notes);
     }
 
     public ClusterState withTemplates(List<IndexTemplate> newTemplates) {
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                newTemplates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.templates = newTemplates);
     }
 
     public ClusterState withViews(Map<String, SavedView> newViews) {
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                newViews);
+        return with(next -> next.views = newViews);
     }
 
     public ClusterState withNamedCuts(List<NamedCut> cuts) {
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                cuts,
-                views);
+        return with(next -> next.namedCuts = cuts);
     }
 
     ClusterState withRepositories(Map<String, Repository> registered) {
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                registered,
-                namedCuts,
-                views);
+        return with(next -> next.repositories = registered);
     }
 
     public ClusterState withVoters(GroupInfo voters) {
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                voters,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.metadata = voters);
     }
 
     public ClusterState withVersion(long newVersion) {
-        return new ClusterState(
-                newVersion,
-                nodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.version = newVersion);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
-        return new ClusterState(
-                version,
-                newNodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.nodes = newNodes);
     }
 
     /** As {@link #withNodes}, and it remembers the leases of the processes that cease to be listed as up. */
@@ -441,60 +313,15 @@ public record ClusterState(
     }
 
     public ClusterState withRoles(Map<String, Role> newRoles) {
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                newRoles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.roles = newRoles);
     }
 
     public ClusterState withEachIndex(UnaryOperator<IndexInfo> change) {
-        return new ClusterState(
-                version,
-                nodes,
-                Maps.transformValues(indices, change::apply),
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.indices = Maps.transformValues(indices, change::apply));
     }
 
     public ClusterState withFences(Fences fences) {
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                Optional.of(fences),
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.fencing = Optional.of(fences));
     }
 
     /** For metadata that goes on from here although it may have gone further: it may have revoked any right, and listed any process. */
@@ -505,43 +332,13 @@ public record ClusterState(
     }
 
     public ClusterState withUsers(Map<String, User> newUsers) {
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                newUsers,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.users = newUsers);
     }
 
     public ClusterState withIndex(IndexInfo index) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.put(index.name(), index);
-        return new ClusterState(
-                version,
-                nodes,
-                changed,
-                metadata,
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.indices = changed);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {
@@ -551,22 +348,10 @@ public record ClusterState(
                 .distinct()
                 .toList();
         List<UUID> last = all.subList(Math.max(0, all.size() - DELETIONS_REMEMBERED), all.size());
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                users,
-                changed,
-                last,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> {
+            next.deletions = changed;
+            next.deleted = last;
+        });
     }
 
     /**
@@ -576,22 +361,7 @@ public record ClusterState(
     public ClusterState withoutRecordOf(Predicate<Deletion> overridden) {
         List<UUID> kept = new ArrayList<>(deleted);
         deletions.values().stream().filter(overridden).map(Deletion::index).forEach(kept::remove);
-        return new ClusterState(
-                version,
-                nodes,
-                indices,
-                metadata,
-                users,
-                deletions,
-                kept,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> next.deleted = kept);
     }
 
     /** Without the index of this name, or its deletion. */
@@ -605,22 +375,10 @@ public record ClusterState(
         changed.keySet().removeIf(names.negate());
         Map<String, Deletion> pending = new TreeMap<>(deletions);
         pending.keySet().removeIf(names.negate());
-        return new ClusterState(
-                version,
-                nodes,
-                changed,
-                metadata,
-                users,
-                pending,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> {
+            next.indices = changed;
+            next.deletions = pending;
+        });
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -631,21 +389,9 @@ public record ClusterState(
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.replaceAll((_, index) ->
                 index.withGroups(index.groups().stream().map(replace).toList()));
-        return new ClusterState(
-                version,
-                nodes,
-                changed,
-                replace.apply(metadata),
-                users,
-                deletions,
-                deleted,
-                roles,
-                fencing,
-                past,
-                lastServed,
-                templates,
-                repositories,
-                namedCuts,
-                views);
+        return with(next -> {
+            next.indices = changed;
+            next.metadata = replace.apply(metadata);
+        });
     }
 }
