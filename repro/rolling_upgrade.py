@@ -128,6 +128,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=4, help="above 3, joins must cross between the builds")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--load", type=float, default=0.1)
+    parser.add_argument("--beside", default="schema", help="as for promise_check.py; `features` wants six cores")
     parser.add_argument("--opts", default="-Dcutline.cores=2 -Dcutline.key_numbers=on -XX:TieredStopAtLevel=1")
     args = parser.parse_args()
     Steps.earlier = args.earlier or built_from_history(FIRST_OF_OLDEST_LEVEL)
@@ -136,7 +137,7 @@ def main() -> None:
     lab = Lab(args.nodes, "768m", args.opts, name=f"upgrade-{args.seed}")
     lab.product = Steps.earlier
     lab.found()
-    clients = Clients(lab, args.seed, ["schema", "features"], args.load)
+    clients = Clients(lab, args.seed, args.beside.split(","), args.load)
     clients.prepare()
     clients.note("fault", name="warm-up", victims=[], single=False, t0=0, t1=now() + 12, t2=now() + 12)
     clients.begin()
