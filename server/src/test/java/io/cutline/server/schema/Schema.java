@@ -5,6 +5,7 @@ import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Tags;
 import io.cutline.core.wire.WireLevel;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -78,7 +79,7 @@ final class Schema {
     List<String> conflictsWith(Collection<Line> recorded) {
         List<String> conflicts = new ArrayList<>();
         for (Line old : recorded) {
-            if (lines.contains(old)) {
+            if (lines.contains(old) || old.kind().equals("level")) {
                 continue;
             }
             List<Line> successors = lines.stream()
@@ -134,10 +135,20 @@ final class Schema {
         return plain.getPackageName().startsWith("java.") ? plain.getSimpleName() : plain.getCanonicalName();
     }
 
+    private static Class<?> codecOf(Class<?> type) {
+        try {
+            Field codec = type.getField("CODEC");
+            codec.setAccessible(true);
+            return codec.get(null).getClass();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     private void describeMembers(Class<?> type) {
         String owner = type.getCanonicalName();
         if (Arrays.stream(type.getFields()).anyMatch(field -> field.getName().equals("CODEC"))) {
-            lines.add(new Line(owner, "handwritten", 0, "see its CODEC" + since(type)));
+            lines.add(new Line(owner, "handwritten", 0, Handwriting.of(codecOf(type)) + since(type)));
         } else if (type.isEnum()) {
             Tags.constants(type)
                     .forEach((tag, field) ->

@@ -3,9 +3,12 @@ package io.cutline.server.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
+import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireLevel;
+import io.cutline.core.wire.WireOut;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,6 +48,7 @@ class SchemaTest {
                 These changes give old bytes a new meaning.
                 - A new constant or case needs a @Tag that its type has never used, and a new field needs @Added.
                 - If you only renamed something, rename it in docs/schema.txt too.
+                - A handwritten codec may write more only where WireLevel.allows a new level. Then put its new line there by hand.
                 - If the break is meant, run `bin/schema --replace`. Unless no release has had those lines, also raise
                   WIRE_VERSION and both wire levels, which costs users a full stop.""");
 
@@ -171,6 +175,33 @@ class SchemaTest {
                         "Grown.Forgotten added 0 hint int skippable",
                         "Mood tag 0 FORGOTTEN");
         assertThat(schema.newWithoutLevel(schema.lines)).isEmpty();
+    }
+
+    record ByHand(List<String> words) {
+        public static final Codec<ByHand> CODEC = new Codec<>() {
+            @Override
+            public void write(WireOut out, ByHand value) {
+                out.writeCount(value.words.size());
+                value.writeWords(out);
+            }
+
+            @Override
+            public ByHand read(WireIn in) {
+                return new ByHand(
+                        Stream.generate(in::readString).limit(in.readCount()).toList());
+            }
+        };
+
+        private void writeWords(WireOut out) {
+            words.forEach(out::writeString);
+        }
+    }
+
+    @Test
+    void aHandwrittenCodecIsRecordedByWhatItWrites() {
+        assertThat(new Schema(List.of(ByHand.class), Map.of()).lines)
+                .map(Schema.Line::meaning)
+                .containsExactly("Count String");
     }
 
     enum Untagged {
