@@ -135,7 +135,8 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 
 - [Tagged encodings](tagged-encodings.md)
 - [Reading format 4, and stamping it](format-5.md)
-- [Rolling upgrades](rolling-upgrade.md). *Built, and left out.*
+- [Rolling upgrades](rolling-upgrade.md). *Replaced by the next.*
+- [Wire levels that the encoder keeps](wire-levels.md)
 
 ## SQL and its clients
 

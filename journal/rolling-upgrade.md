@@ -1,6 +1,6 @@
 # Rolling upgrades, and the tools under faults
 
-*Wire levels were built in 2b570f3, and are not in the product yet. The check of the tools is. See [the merge](merging-the-engine.md).*
+*These wire levels are those of 2b570f3. The product has [others](wire-levels.md), and this check of the tools.*
 
 ## The problem
 

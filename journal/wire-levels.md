@@ -1,0 +1,35 @@
+# Wire levels that the encoder keeps
+
+**The problem.** Every upgrade stopped every node. 2b570f3 had [wire levels](rolling-upgrade.md), which were left out while formats still moved. Read against today's code, they had these holes:
+
+| in 2b570f3 | what could happen | now |
+| --- | --- | --- |
+| Three callers asked whether a value fits the level | An entry of an index's log, a reply or a file went out unchecked | The encoder itself refuses, for every caller |
+| Folders had a version of their own | The first start shut the earlier build out, or a new tag was stored under an old format | A folder's format is the level in force |
+| A skippable field had no level | In a log, replicas that skip it differ from the others | It has one, and is left out below it |
+| The leader raised the level on each node's last heartbeat | A node could go back in between, and then meet an entry that it cannot read | Every member first stamps its folder |
+| It did so as soon as the last node started | No way back, just when the new build first runs everywhere | An operator's command raises it |
+| The level was in the metadata | A loss of the metadata could lower it, and a node could get new bytes before the state that allows them | Each folder keeps it, and each call and reply carries it |
+| Only the metadata's leader refused an older node | It could still vote and be called | The transport refuses it, also on open connections |
+| Any commit could add to the current level | Two builds of one level could differ | `bin/schema` wants a new level, unless told `--amend` |
+
+**Why two steps.** A node that is sent something new may have to encode it again, to relay or store it. So it must have the level first, which the frame's header ensures. And it must have it after a crash, which the stamp ensures, with no disk in the path of a call.
+If the command is cut short, some folders are stamped, and the first of those nodes to restart puts the level in force. All had the build by then.
+
+**10d010e9 is level 6,** though it knows of no levels. It ignores the byte after the first frame, which names the caller's newest level. Level 6 goes unsaid in frames, and its own check of formats refuses a folder of level 7.
+
+**Options that were settled by argument.**
+
+| option | why not |
+| --- | --- |
+| A level for each connection | Entries and relayed requests are encoded once for many readers, some of which are away. |
+| Raise the level on reading something new | A greeting or a snapshot from another cluster would raise it. |
+| Move a plan's unreadable steps to the coordinator, as 2b570f3 did | No step needs it yet. A planner that gains one asks `WireLevel.allows`. |
+| Let `OLDEST` rise without a full stop | An empty folder of a build that is too new could not be told from one of a cluster that has risen. |
+
+**A build that is too new.** Started on one folder of a running cluster of ba9da66c, 10d010e9 stamped it, was refused by its peers, and left no way back. A node on an unstamped folder now opens nothing while a seed refuses its version, unless it has met a peer of its own build.
+
+**Cost.** A call grows by five bytes and a reply by four, and each record and constant costs one more comparison. That was not timed.
+
+**Limits.** A forgotten `finish-upgrade` leaves the new features off. Above 16 nodes a relay of 10d010e9 drops `max_wire_level`, so upgraded nodes below it show 6 until it is upgraded too.
+The schema sees shapes and not meanings, and nothing inside segments or a `byte[]`.
