@@ -40,6 +40,11 @@ final class JoinTasks {
     /** A task of a join that is divided by its input looks up this many times {@code cutline.task_rows} rows. */
     private static final int LOOKUPS_PER_ROW = 10;
 
+    /** A task that locates its keys costs only a few calls more than its share of the whole join, so it may be this much smaller. */
+    private static final int LOCATING_TASKS_PER_OTHER = 32;
+
+    private static final int LEAST_LOCATED_ROWS = 500;
+
     /** The replies to one query may together take this share of its memory. */
     private static final int REPLY_SHARE = 3;
     /** An export may take any number of chunks. */
@@ -52,6 +57,7 @@ final class JoinTasks {
 
     private static final Duration LOST_AFTER = Duration.ofSeconds(2);
 
+    private final Scans scans;
     private final Coordinator coordinator;
     private final Engine.Query query;
     private final QueryControl control;
@@ -116,23 +122,20 @@ final class JoinTasks {
 
     private record Running(Assignment assignment, Exchange<Answer<JoinTask.Reply>> exchange) {}
 
-    JoinTasks(
-            Coordinator coordinator,
-            Engine.Query query,
-            QueryControl control,
-            Runnable beforeWaiting,
-            boolean mayDivide) {
+    JoinTasks(Scans scans, QueryControl control, Runnable beforeWaiting, boolean mayDivide) {
         this.mayDivide = mayDivide;
-        this.coordinator = coordinator;
-        this.query = query;
+        this.scans = scans;
+        coordinator = scans.coordinator();
+        query = scans.query();
         this.control = control;
         this.beforeWaiting = beforeWaiting;
     }
 
     /** Empty if the pipeline is better run whole. */
     Optional<PartitionedJoin> divide(PhysicalPlan physicalPlan, Pipeline pipeline) {
-        return PartitionedJoin.of(
-                        physicalPlan, pipeline, 2 * coordinator.settings().taskRows())
+        return PartitionedJoin.of(physicalPlan, pipeline, 2 * rowsEach())
+                .or(() -> PartitionedJoin.of(physicalPlan, pipeline, 2 * locatedRowsEach())
+                        .filter(this::locates))
                 .filter(partitionedJoin -> count(partitionedJoin) > 1 && !isBetterWhole(partitionedJoin))
                 .or(() -> PartitionedJoin.byInput(physicalPlan, pipeline).filter(join -> count(join) > 1))
                 .filter(_ -> mayDivide);
@@ -146,6 +149,18 @@ final class JoinTasks {
 
     long rowsEach() {
         return coordinator.settings().taskRows();
+    }
+
+    private long locatedRowsEach() {
+        return Math.max(Math.min(rowsEach(), LEAST_LOCATED_ROWS), rowsEach() / LOCATING_TASKS_PER_OTHER);
+    }
+
+    /** Whether each task would only fetch the rows of its own keys, so that none repeats another's work. */
+    private boolean locates(PartitionedJoin join) {
+        return !join.isResumable()
+                && join.joinsOneTable()
+                && scans.mayNumber()
+                && LocatedScan.isLikely(join.input(), scans);
     }
 
     /** For EXPLAIN. */
@@ -186,8 +201,7 @@ final class JoinTasks {
         }
         int most = Math.min(
                 MOST_TASKS, Math.min(index.settings().shards(), holders(index).size()));
-        return (int)
-                Math.min(most, partitionedJoin.rows() / coordinator.settings().taskRows());
+        return (int) Math.min(most, partitionedJoin.rows() / (locates(partitionedJoin) ? locatedRowsEach() : rowsEach()));
     }
 
     /**

@@ -50,6 +50,15 @@ record LocatedScan(
                         .filter(located -> scans.canSend(context.tables().apply(located.key.table()))));
     }
 
+    /** Whether a join index is known that would locate the scan's keys. */
+    static boolean isLikely(Pipeline.Scan scan, Scans scans) {
+        return NumberedJoin.mayLocate(scan, scans)
+                && scans.largestBeside(scan).isPresent()
+                && scan.keys().stream()
+                        .map(key -> scan.spec().columns().get(key.column()))
+                        .anyMatch(key -> scans.coordinator().locator().knows(scans.originOf(scan, key)));
+    }
+
     /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */
     boolean answer(Context outer, Sink out) {
         var scan = (Pipeline.Scan) pipeline.source();

@@ -53,6 +53,10 @@ final class Locator {
     private final Cache<Origin, Boolean> coming =
             CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(3)).build();
 
+    /** Those whose keys another node has lately located. */
+    private final Cache<Origin, Boolean> known =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
+
     Locator(Transport transport, JoinIndices indices, Questions questions) {
         this.transport = transport;
         this.indices = indices;
@@ -83,6 +87,13 @@ final class Locator {
         }
     }
 
+    /** Whether this node has a join index for the origin, or lately found one on another. */
+    boolean knows(Origin origin) {
+        return known.getIfPresent(origin) != null
+                || indices.locate(origin, Vector.of(origin.key().type(), List.of()))
+                        .isPresent();
+    }
+
     /** For an origin that was just not located. */
     boolean isWorthAwaiting(Origin origin) {
         return coming.getIfPresent(origin) != null;
@@ -109,6 +120,9 @@ final class Locator {
                 .thenApply(answer -> {
                     if (answer.isEmpty()) {
                         unknown.put(question.origin, true);
+                        known.invalidate(question.origin);
+                    } else {
+                        known.put(question.origin, true);
                     }
                     return answer;
                 });

@@ -158,7 +158,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
             PhysicalPlan physicalPlan = scans.plan(query.plan(), unknown -> unknown);
             List<String> lines = new ArrayList<>(Subqueries.forecast(query, scans));
             lines.addAll(new Explanation(physicalPlan, query, scans, Optional.empty()).lines());
-            lines.addAll(new JoinTasks(coordinator, query, control, () -> {}, true).forecast(physicalPlan));
+            lines.addAll(new JoinTasks(scans, control, () -> {}, true).forecast(physicalPlan));
             return lines;
         }
     }

@@ -189,7 +189,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleCursors.Curso
         private final Spill spill =
                 coordinator.spillFolder().forQuery(coordinator.settings().spill());
         private final Scans scans = new Scans(coordinator, query, control, memory, lowMemory, Optional.of(output));
-        private final JoinTasks tasks = new JoinTasks(coordinator, query, control, this::moveAmongBig, mayDivide);
+        private final JoinTasks tasks = new JoinTasks(scans, control, this::moveAmongBig, mayDivide);
         private final Routines routines =
                 new Routines(query, scans, tasks, new Context(memory, this::checkpoint, _ -> null, Optional.of(spill)));
         private final Stats earlier;

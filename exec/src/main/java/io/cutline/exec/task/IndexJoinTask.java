@@ -65,7 +65,7 @@ final class IndexJoinTask extends NumbersTask {
                     .orElse(places);
             Optional<List<Readers.Position>> moved = first.isMidway() ? readKey(first) : readRange(first, end);
             if (moved.isEmpty()
-                    && !(request.mayDecline() && isWorthAnotherReplica(rest))
+                    && !goElsewhere(rest)
                     && fragment.readiness()
                             .isWorthAwaiting(fragment.fragment().target().index())) {
                 CpuScheduler.await(Readiness.nextLook());

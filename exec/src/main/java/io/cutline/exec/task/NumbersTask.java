@@ -58,7 +58,7 @@ abstract sealed class NumbersTask permits SelectTask, IndexJoinTask {
             outcome.rest.forEach(shard -> remaining.add(shard.cursor()));
             List<ScanReply.Refusal> refusals = new ArrayList<>(readers.refusals());
             List<ShardCursor> declined = Lists.map(outcome.declined, Readers.Position::cursor);
-            if (!declined.isEmpty() && request.mayDecline() && isWorthAnotherReplica(outcome.declined)) {
+            if (!declined.isEmpty() && goElsewhere(outcome.declined)) {
                 declined.forEach(cursor -> refusals.add(new ScanReply.Refusal(cursor.shard(), ScanReply.Reason.COLD)));
                 remaining.addAll(declined);
                 declined = List.of();
@@ -71,6 +71,11 @@ abstract sealed class NumbersTask permits SelectTask, IndexJoinTask {
             return new ScanReply.Page(
                     packed, remaining, refusals, overflowed, stopwatch.work(outcome.docsVisited, cpu.delay()));
         }
+    }
+
+    /** Whether shards that it has declined will be asked of another replica. */
+    final boolean goElsewhere(List<Readers.Position> declined) {
+        return request.mayDecline() && isWorthAnotherReplica(declined);
     }
 
     final boolean isTimeToReply(long bytes) {

@@ -8,6 +8,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberScanner;
 import io.cutline.shard.numbering.NumberSet;
@@ -76,8 +77,21 @@ final class SelectTask extends NumbersTask {
                     ShardBatch.of(wanted.get(false), 1, Long.MAX_VALUE),
                     false,
                     readers -> selectNone(readers, select.key()));
+            awaitFirstNumbers(select.key());
         }
         return new Outcome(List.of(), selections, bytes, rest, declined, visited);
+    }
+
+    /** Has the shards that are being numbered asked again in a moment. A join by keys would take their cores, and their heap. */
+    private void awaitFirstNumbers(Column key) {
+        int shards = fragment.fragment().target().shards();
+        List<Readers.Position> coming =
+                Lists.filter(declined, shard -> fragment.numberings().isWorthAwaiting(shard.reader(), key, shards));
+        if (!coming.isEmpty() && !goElsewhere(coming)) {
+            declined.removeAll(coming);
+            rest.addAll(coming);
+            CpuScheduler.await(Readiness.nextLook());
+        }
     }
 
     /** The shards of a slice share the rows of their values, so there are no more slices than can run at once. */

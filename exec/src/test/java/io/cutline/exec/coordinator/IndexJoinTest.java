@@ -5,6 +5,8 @@ import static io.cutline.exec.coordinator.Plans.join;
 import static io.cutline.exec.coordinator.Plans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
@@ -16,6 +18,7 @@ import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
+import io.cutline.shard.ShardReader;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.JoinScanner;
@@ -23,7 +26,10 @@ import io.cutline.shard.join.NumberSource;
 import io.cutline.shard.join.Origin;
 import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.Extent;
+import io.cutline.shard.numbering.NumberScanner;
 import io.cutline.shard.numbering.NumberSet;
+import io.cutline.shard.numbering.Numberings;
+import io.cutline.shard.numbering.Selection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -31,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -268,6 +275,23 @@ class IndexJoinTest {
         }
     }
 
+    @Test
+    void aJoinIsDividedFarSoonerOnceItsKeysCanBeLocated() throws IOException {
+        cluster = new TestCluster(
+                folder, TestCluster.SETTINGS.with(KeyNumbering.ON).withTaskRows(16_000), ProjectionMode.ON);
+        load("suppliers", SUPPLIERS, IndexJoinTest::keyOfSupplier);
+        load("orders", ORDERS, IndexJoinTest::keyOfOrder);
+        Plan join = count(join(Kind.LEFT, scan("orders", 1800), scan("suppliers", SUPPLIERS)));
+        for (boolean located : List.of(false, true)) {
+            try (Execution execution = cluster.start("n0", join)) {
+                assertThat(TestCluster.rows(execution)).containsExactly(List.of(3600L));
+                assertThat(String.join("\n", execution.analysis()).contains("Task 1 of"))
+                        .isEqualTo(located);
+            }
+            joinOnEveryNode();
+        }
+    }
+
     private void joinOnEveryNode() {
         for (String node : TestCluster.NODES) {
             try (Execution join = cluster.start(node, count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)))) {
@@ -319,6 +343,40 @@ class IndexJoinTest {
             assertThat(String.join("\n", execution.analysis())).doesNotContain("went by its keys");
         }
         assertThat(declining).isFalse();
+    }
+
+    @Test
+    void aJoinWaitsForFirstNumbersThatAreWorthIt() throws IOException {
+        AtomicInteger looksLeft = new AtomicInteger(40);
+        cluster = new TestCluster(
+                folder,
+                TestCluster.SETTINGS.with(KeyNumbering.AUTO),
+                ProjectionMode.ON,
+                (_, store) -> store.joinIndices(),
+                real -> Reflection.newProxy(Numberings.class, (_, method, args) -> switch (method.getName()) {
+                    case "isWorthAwaiting" -> {
+                        looksLeft.decrementAndGet();
+                        yield true;
+                    }
+                    case "scanner" -> late((NumberScanner) method.invoke(real, args), looksLeft);
+                    default -> method.invoke(real, args);
+                }));
+        load("suppliers", SUPPLIERS, IndexJoinTest::keyOfSupplier);
+        load("orders", ORDERS, IndexJoinTest::keyOfOrder);
+        assertJoinsByNumbers(
+                count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)),
+                joinedOrders(Kind.INNER).size());
+        assertThat(looksLeft.get()).isNotPositive();
+    }
+
+    private static NumberScanner late(NumberScanner real, AtomicInteger looksLeft) {
+        return Reflection.newProxy(NumberScanner.class, (_, method, args) -> {
+            if (looksLeft.get() > 0 && args[0] instanceof List<?> readers) {
+                List<Integer> shards = Lists.map(readers, reader -> ((ShardReader) reader).shard());
+                return new Selection(new Batch(0, List.of()), List.of(), shards);
+            }
+            return method.invoke(real, args);
+        });
     }
 
     private static NumberSet noneAmong(int lostNumbers, Extent known) {

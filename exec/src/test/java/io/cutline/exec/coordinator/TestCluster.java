@@ -29,6 +29,7 @@ import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.store.LuceneShardStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -49,6 +50,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Four engines over real shards, two replicas of each. The last node holds none, so it must ask for its counts. */
@@ -83,6 +85,15 @@ public class TestCluster implements AutoCloseable {
             EngineSettings settings,
             ProjectionMode projections,
             BiFunction<String, ShardStore, JoinIndices> joinIndices) {
+        this(folder, settings, projections, joinIndices, UnaryOperator.identity());
+    }
+
+    TestCluster(
+            Path folder,
+            EngineSettings settings,
+            ProjectionMode projections,
+            BiFunction<String, ShardStore, JoinIndices> joinIndices,
+            UnaryOperator<Numberings> numberings) {
         this.folder = folder;
         Catalog catalog = new Catalog() {
             @Override
@@ -106,19 +117,23 @@ public class TestCluster implements AutoCloseable {
                     scheduler,
                     catalog,
                     local,
-                    with(store, joinIndices.apply(name, store)),
+                    with(store, joinIndices.apply(name, store), numberings.apply(store.numberings())),
                     spillFolder(name));
             QueryEngine engine = new QueryEngine(host, settings, meters);
             nodes.put(name, new Node(store, engine, host, meters));
         }
     }
 
-    private static ShardStore with(ShardStore store, JoinIndices indices) {
-        return indices.equals(store.joinIndices())
+    private static ShardStore with(ShardStore store, JoinIndices indices, Numberings numberings) {
+        return indices.equals(store.joinIndices()) && numberings.equals(store.numberings())
                 ? store
                 : Reflection.newProxy(ShardStore.class, (_, method, args) -> {
                     try {
-                        return method.getName().equals("joinIndices") ? indices : method.invoke(store, args);
+                        return switch (method.getName()) {
+                            case "joinIndices" -> indices;
+                            case "numberings" -> numberings;
+                            default -> method.invoke(store, args);
+                        };
                     } catch (InvocationTargetException e) {
                         throw e.getCause();
                     }

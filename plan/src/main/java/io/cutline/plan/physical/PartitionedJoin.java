@@ -102,6 +102,10 @@ public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge)
                         each.extent().isEmpty() && each.keys().stream().allMatch(key -> joined.contains(key.table())));
     }
 
+    public boolean joinsOneTable() {
+        return joined().size() == 1;
+    }
+
     private Set<Integer> joined() {
         return StageSplit.tablesOf(partial.answer().steps());
     }

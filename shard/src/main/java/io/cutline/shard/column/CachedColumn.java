@@ -87,7 +87,7 @@ public final class CachedColumn {
         }
     }
 
-    boolean hasPostings() {
+    public boolean hasPostings() {
         return postings != null;
     }
 

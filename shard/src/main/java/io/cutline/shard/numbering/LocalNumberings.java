@@ -34,6 +34,9 @@ public final class LocalNumberings implements Numberings {
     private static final Logger LOG = LoggerFactory.getLogger(LocalNumberings.class);
     private static final int TICKS_BETWEEN_LINES = 10;
 
+    /** The keys of an index of so many rows take longer to send than to number. */
+    private static final long AWAITED_ROWS = 16_000_000;
+
     private final ProjectionMode mode;
     private final Room room;
     private final Preparations preparations;
@@ -192,6 +195,15 @@ public final class LocalNumberings implements Numberings {
                             .toList());
         }
         return seen;
+    }
+
+    @Override
+    public boolean isWorthAwaiting(ShardReader reader, Column key, int indexShards) {
+        return Optional.ofNullable(shards.get(((PartsReader) reader).source()))
+                .filter(shard -> shard.shard().count() * indexShards >= AWAITED_ROWS)
+                .map(shard -> renewals.get(new Keyed<>(shard, key)))
+                .filter(renewal -> renewal.willNumber(reader.seqNo()))
+                .isPresent();
     }
 
     private static Extent extentOf(NumberedReader reader) {

@@ -33,6 +33,14 @@ public interface Numberings {
     /** The same, in the epoch of what another node has learnt. Empty unless this replica has given all those numbers to the same keys. */
     Optional<Extent> extent(ShardReader reader, Extent learnt);
 
+    /**
+     * Whether a scan that was just declined will have the shard's first numbers sooner than its join would end by keys. While it asks
+     * again each second, they begin no later than its cut.
+     *
+     * @param shards of the index
+     */
+    boolean isWorthAwaiting(ShardReader reader, Column key, int shards);
+
     /** The keys from one number up to another. It stops at the newest number, and at about two megabytes. */
     Optional<Spelling> spell(Shard shard, NumberingName name, int from, int to);
 

@@ -7,7 +7,9 @@ import io.cutline.shard.numbering.Epochs.Epoch;
 import io.cutline.shard.part.PartsReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Decides when one replica wants a new epoch for one key of its shard. Only scans lead to one, so an index that is not joined pays nothing. */
@@ -33,6 +35,9 @@ final class Renewal {
     /** Every node that has rows by those numbers must rewrite them, so an index renews only about this many a second. */
     private static final int RENEWED_ROWS_PER_TICK = 300_000;
 
+    /** First numbers that take longer are held up by something, such as a group without a leader. */
+    private static final int MOST_AWAITED_TICKS = 120;
+
     private static final int TICKS_BETWEEN_TRIES = 5;
     private static final int TICKS_UNTIL_IDLE = 600;
 
@@ -40,6 +45,11 @@ final class Renewal {
     private final Column key;
     private final Room room;
     private final AtomicLong scans = new AtomicLong();
+    private final long firstAskedAtTick;
+
+    /** By the sequence numbers of the scans that wait for the first epoch. */
+    private final Map<Long, Long> awaitedAtTicks = new ConcurrentHashMap<>();
+
     private volatile long askedAtTick;
     private volatile long nextTryTick;
     private volatile boolean hasTried;
@@ -55,7 +65,8 @@ final class Renewal {
         this.shard = shard;
         this.key = key;
         this.room = room;
-        askedAtTick = room.tick();
+        firstAskedAtTick = room.tick();
+        askedAtTick = firstAskedAtTick;
     }
 
     ShardNumberings shard() {
@@ -100,13 +111,41 @@ final class Renewal {
         return due;
     }
 
+    /** Whether a first epoch is on its way that a reader at this number can use. */
+    boolean willNumber(long seqNo) {
+        List<LocalEpoch> epochs = shard.of(key);
+        if (room.tick() - firstAskedAtTick > MOST_AWAITED_TICKS) {
+            return false;
+        }
+        if (!epochs.isEmpty()) {
+            LocalEpoch first = epochs.getFirst();
+            // It may have become ready since the scan was declined.
+            return first.epoch().seqNo() <= seqNo
+                    && (first.isAwaited()
+                            || first.ready()
+                                    .filter(ready -> room.tick() - ready.sinceTick() <= 1)
+                                    .isPresent());
+        }
+        boolean possible = shard.shard().maxSeqNo() - seqNo < Epochs.MOST_WRITES_AGO && shard.couldSort();
+        if (possible) {
+            awaitedAtTicks.put(seqNo, room.tick());
+        }
+        return possible;
+    }
+
+    /** The oldest cut that a scan is still waiting at, and whose rows its query's lease therefore keeps. */
+    private Optional<Long> oldestAwaited() {
+        awaitedAtTicks.values().removeIf(tick -> room.tick() - tick > 1);
+        return awaitedAtTicks.keySet().stream().min(Long::compare);
+    }
+
     /** For one thread. */
     Optional<Write.Renumber> wish(Demand demand, PartsReader reader) throws IOException {
         List<LocalEpoch> epochs = shard.of(key);
         if (epochs.isEmpty()) {
             return scans.get() < scansToRepay()
                     ? Optional.empty()
-                    : Optional.of(new Write.Renumber(key, demand.orderAfter(List.of(), true, reader), 0));
+                    : Optional.of(new Write.Renumber(key, demand.orderAfter(List.of(), true, reader), 0, oldestAwaited()));
         }
         LocalEpoch newest = epochs.getLast();
         Epoch epoch = newest.epoch();

@@ -133,7 +133,9 @@ final class Demand {
         firstAskedAtTick = workshop.tick();
         sufficedAtTick = firstAskedAtTick;
         askedAtTick = workshop.tick();
-        large = Workshop.rowsOf(workshop.shardsOf(index, key)) >= workshop.manyRows();
+        long rows = Workshop.rowsOf(workshop.shardsOf(index, key));
+        large = rows >= workshop.manyRows();
+        veryLarge = workshop.areVeryMany(rows);
     }
 
     void ask(Need need, Collection<Learner> links, int scans) {
@@ -216,7 +218,8 @@ final class Demand {
             return true;
         }
         long lacked = workshop.tick() - sufficedAtTick;
-        return lacked >= TICKS_UNTIL_AWAITED
+        boolean askedOften = veryLarge && scansSinceBuild.get() >= LEAST_SCANS && !keeper.serves();
+        return (askedOften || lacked >= TICKS_UNTIL_AWAITED)
                 && lacked < TICKS_UNTIL_IDLE
                 && !learner.isFull()
                 && keeper.problem().isEmpty();

@@ -33,6 +33,11 @@ final class ByTerms implements RowTest {
     }
 
     @Override
+    public boolean hasShortcut() {
+        return true;
+    }
+
+    @Override
     public Shortcut shortcut() {
         return new Shortcut(passing.length, into -> Arrays.stream(passing).forEach(into::add));
     }

@@ -75,6 +75,11 @@ record InList(SharedField field, WantedCodes values, boolean negated) implements
         }
 
         @Override
+        public boolean hasShortcut() {
+            return slice.part().columns().get(list.field()).hasPostings();
+        }
+
+        @Override
         public Shortcut shortcut() {
             Postings postings = slice.part().columns().get(list.field()).postings(slice.to());
             if (postings == null) {

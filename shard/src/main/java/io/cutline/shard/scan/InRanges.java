@@ -134,6 +134,11 @@ record InRanges(SharedField field, long[] lows, long[] highs) implements CodeCon
         }
 
         @Override
+        public boolean hasShortcut() {
+            return column().hasPostings();
+        }
+
+        @Override
         public Shortcut shortcut() {
             return column().postingsForRanges()
                     .map(postings -> {

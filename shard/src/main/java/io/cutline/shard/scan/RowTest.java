@@ -41,6 +41,11 @@ interface RowTest {
         return null;
     }
 
+    /** Whether {@link #shortcut} would have nothing to build. */
+    default boolean hasShortcut() {
+        return false;
+    }
+
     /** Says that a scan had to visit so many of the slice's rows, which are more than a few thousand. */
     default void noteVisited(long visited) {}
 

@@ -2,17 +2,23 @@ package io.cutline.shard.scan;
 
 import io.cutline.core.CutlineException;
 import io.cutline.shard.column.Codes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Estimates a scan's matches from blocks spread evenly over its slices.
  *
  * <p>Where data was written in order, the matches lie together, and a block says little more than one row would. A sample that
- * shows signs of that is taken again, from many more blocks.
+ * shows signs of that is taken again, from many more blocks. So is one that finds few matches among many rows, unless postings
+ * list those, which are then counted.
  */
 final class Sample {
     private static final int BLOCKS = 24;
     private static final int MANY_BLOCKS = 512;
+    /** To test so many scattered rows costs about as much as the larger sample. */
+    private static final int MOST_LISTED_ROWS = MANY_BLOCKS * Codes.BLOCK_ROWS / 4;
+
     private static final int TELLING_MATCHES = 16;
     private static final int MANY_ROWS = 500_000;
     private static final double GOLDEN_RATIO = 0.618034;
@@ -46,14 +52,49 @@ final class Sample {
 
     /** Exact when the slices hold no more blocks than a sample does. */
     static long estimate(Scan scan, List<Slice> slices) {
-        long allRows = slices.stream().mapToLong(Slice::rows).sum();
+        long allRows = rowsOf(slices);
         Sample sample = new Sample(scan, slices, BLOCKS);
-        if (sample.rows < allRows && (sample.isClustered() || sample.isTooSmallFor(allRows))) {
+        if (sample.isTooSmallFor(allRows)) {
+            return estimateFew(scan, slices, allRows);
+        }
+        if (sample.rows < allRows && sample.isClustered()) {
             sample = new Sample(scan, slices, MANY_BLOCKS);
         }
-        return sample.rows == allRows
-                ? sample.matches
-                : (long) Math.ceil(Math.max((double) sample.matches, LEAST_MATCHES) * allRows / sample.rows);
+        return sample.matchesAmong(allRows);
+    }
+
+    private static long estimateFew(Scan scan, List<Slice> slices, long allRows) {
+        Sample listed = new Sample(scan, List.of(), 1);
+        List<Slice> others = new ArrayList<>();
+        for (Slice slice : slices) {
+            if (!listed.addListed(slice, (long) MOST_LISTED_ROWS * slice.rows() / allRows + Codes.BLOCK_ROWS)) {
+                others.add(slice);
+            }
+        }
+        long otherRows = rowsOf(others);
+        int blocks = (int) Math.max(BLOCKS, MANY_BLOCKS * otherRows / allRows);
+        return listed.matches + new Sample(scan, others, blocks).matchesAmong(otherRows);
+    }
+
+    private static long rowsOf(List<Slice> slices) {
+        return slices.stream().mapToLong(Slice::rows).sum();
+    }
+
+    private long matchesAmong(long allRows) {
+        return rows == allRows ? matches : (long) Math.ceil(Math.max((double) matches, LEAST_MATCHES) * allRows / rows);
+    }
+
+    /** Counts all the slice's matches and says so, if that takes no more than so many rows. */
+    private boolean addListed(Slice slice, long mostRows) {
+        SliceFilter filter = scan.bind(slice);
+        if (filter == null) {
+            return true;
+        }
+        SliceFilter.Route route = filter.cheapestBuiltRoute(mostRows * SliceFilter.POSTING_ROW_COST);
+        if (route != null) {
+            count(out -> scan.along(route, filter, out), route.shortcut().rows());
+        }
+        return route != null;
     }
 
     /** Among so many rows each match stands for thousands, and a plan for none would be far from that for two. */
@@ -79,15 +120,19 @@ final class Sample {
             return;
         }
         blocksRead++;
+        count(out -> scan.blocks(filter, block, block + 1, out), Codes.BLOCK_ROWS);
+    }
+
+    private void count(Consumer<Scan.Matches> read, long mostRows) {
         try {
-            scan.blocks(filter, block, block + 1, (_, _, count) -> {
+            read.accept((_, _, count) -> {
                 matches += count;
                 blocksWithMatches++;
                 return true;
             });
         } catch (CutlineException _) {
             // The scan itself may never reach the row that fails, so only it may report the error.
-            matches += Codes.BLOCK_ROWS;
+            matches += mostRows;
         }
     }
 }

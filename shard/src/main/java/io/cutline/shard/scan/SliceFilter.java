@@ -92,10 +92,20 @@ final class SliceFilter {
 
     /** The cheapest postings, or null if scanning {@code rows} rows of the column is cheaper. */
     Route cheapestRoute(long rows) {
+        return cheapestRoute(rows, true);
+    }
+
+    /** The same, among the postings that are there already. */
+    Route cheapestBuiltRoute(long rows) {
+        return cheapestRoute(rows, false);
+    }
+
+    private Route cheapestRoute(long rows, boolean mayBuild) {
         Route best = null;
         long budget = rows;
         for (int i = 0; i < tests.length && budget > 0; i++) {
-            RowTest.Shortcut shortcut = tests[i].shortcutCost() <= budget ? tests[i].shortcut() : null;
+            boolean usable = tests[i].shortcutCost() <= budget && (mayBuild || tests[i].hasShortcut());
+            RowTest.Shortcut shortcut = usable ? tests[i].shortcut() : null;
             if (shortcut != null && shortcut.rows() * POSTING_ROW_COST <= budget) {
                 best = new Route(i, shortcut);
                 budget = shortcut.rows() * POSTING_ROW_COST;

@@ -9,6 +9,7 @@ import io.cutline.core.expr.Op;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.WarmSet;
 import io.cutline.shard.join.Readiness;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -67,6 +69,23 @@ class LargeSegmentsTest {
             assertThat(one.rows(ONE_ROW, one.shard.maxSeqNo())).hasSize(1);
             assertThat(one.store.cachedBytes()).isEqualTo(warmed).isPositive();
             assertThat(one.store.dictionaryBytes()).isZero();
+        }
+    }
+
+    @Test
+    void aFewScatteredMatchesAreCountedOnceAScanHasBuiltTheirPostings() throws IOException {
+        try (OneShard one = open()) {
+            for (int flush = 0; flush < 26; flush++) {
+                one.apply(LongStream.range(flush * 20_000L, (flush + 1) * 20_000L)
+                        .mapToObj(n -> OneShard.document("d" + n, "k", n * 7919 % 13_000))
+                        .toList());
+            }
+            try (ShardReader reader = Scans.open(one.shard, one.shard.maxSeqNo())) {
+                Scanner scanner = one.store.scanner(OneShard.INDEX, ONE_ROW);
+                assertThat(scanner.estimate(List.of(reader))).isNotEqualTo(40);
+                assertThat(one.rows(ONE_ROW, reader.seqNo())).hasSize(40);
+                assertThat(scanner.estimate(List.of(reader))).isEqualTo(40);
+            }
         }
     }
 

@@ -439,6 +439,36 @@ class NumberingTest {
     }
 
     @Test
+    void theFirstNumbersOfALargeIndexAreAwaitedAndBeginAtTheCutOfTheScanThatWaits() throws IOException {
+        apply(66_000, i -> document("d" + i, "k", 0));
+        try (ShardReader waiting = Scans.open(copy.shard, copy.shard.maxSeqNo());
+                ShardReader tooOld = Scans.open(copy.shard, copy.shard.maxSeqNo() - 2000)) {
+            while (!select(KEY, waiting, Expr.TRUE).declined().isEmpty()) {
+                assertThat(copy.numberings().isWorthAwaiting(waiting, KEY, 4)).isFalse();
+                assertThat(copy.numberings().isWorthAwaiting(tooOld, KEY, 480)).isFalse();
+                assertThat(copy.numberings().isWorthAwaiting(waiting, KEY, 480)).isTrue();
+                apply(document("later", "k", 1));
+                copy.pass(1);
+                apply(proposals.size(), _ -> proposals.remove());
+            }
+            assertThat(select(KEY, waiting, Expr.TRUE).size()).isEqualTo(66_000);
+            copy.pass(2);
+            assertThat(copy.numberings().isWorthAwaiting(waiting, KEY, 480)).isFalse();
+        }
+    }
+
+    @Test
+    void firstNumbersThatNoLogTakesAreNotAwaitedForEver() throws IOException {
+        apply(1000, i -> document("d" + i, "k", 0));
+        try (ShardReader reader = Scans.open(copy.shard, copy.shard.maxSeqNo())) {
+            select(KEY, reader, Expr.TRUE);
+            assertThat(copy.numberings().isWorthAwaiting(reader, KEY, 20_000)).isTrue();
+            copy.pass(130);
+            assertThat(copy.numberings().isWorthAwaiting(reader, KEY, 20_000)).isFalse();
+        }
+    }
+
+    @Test
     void anEpochThatBeginsInThePastKeepsItsRowsUntilItIsSorted() throws IOException {
         copy.pass(100);
         apply(document("a", 1), document("b", 2), delete("a"));
