@@ -133,9 +133,10 @@ final class JoinTasks {
 
     /** Empty if the pipeline is better run whole. */
     Optional<PartitionedJoin> divide(PhysicalPlan physicalPlan, Pipeline pipeline) {
-        return PartitionedJoin.of(physicalPlan, pipeline, 2 * rowsEach())
-                .or(() -> PartitionedJoin.of(physicalPlan, pipeline, 2 * locatedRowsEach())
-                        .filter(this::locates))
+        return PartitionedJoin.of(physicalPlan, pipeline, 2 * locatedRowsEach())
+                .filter(this::couldLocate)
+                .map(PartitionedJoin::asLocating)
+                .or(() -> PartitionedJoin.of(physicalPlan, pipeline, 2 * rowsEach()))
                 .filter(partitionedJoin -> count(partitionedJoin) > 1 && !isBetterWhole(partitionedJoin))
                 .or(() -> PartitionedJoin.byInput(physicalPlan, pipeline).filter(join -> count(join) > 1))
                 .filter(_ -> mayDivide);
@@ -155,9 +156,9 @@ final class JoinTasks {
         return Math.max(Math.min(rowsEach(), LEAST_LOCATED_ROWS), rowsEach() / LOCATING_TASKS_PER_OTHER);
     }
 
-    /** Whether each task would only fetch the rows of its own keys, so that none repeats another's work. */
-    private boolean locates(PartitionedJoin join) {
-        return !join.isResumable()
+    /** Such tasks give all their rows at once, so an export of much of the other side is left to those that give chunks. */
+    private boolean couldLocate(PartitionedJoin join) {
+        return (!join.isResumable() || isBetterWhole(join))
                 && join.joinsOneTable()
                 && scans.mayNumber()
                 && LocatedScan.isLikely(join.input(), scans);
@@ -201,7 +202,7 @@ final class JoinTasks {
         }
         int most = Math.min(
                 MOST_TASKS, Math.min(index.settings().shards(), holders(index).size()));
-        return (int) Math.min(most, partitionedJoin.rows() / (locates(partitionedJoin) ? locatedRowsEach() : rowsEach()));
+        return (int) Math.min(most, partitionedJoin.rows() / (partitionedJoin.locating() ? locatedRowsEach() : rowsEach()));
     }
 
     /**

@@ -83,7 +83,7 @@ final class NumberedScans {
 
     /** The same among some numbers. */
     Members fetch(Pipeline.Scan origin, Column key, List<NumberSet> sets, Pipeline shown, Context context) {
-        var asked = new ByNumbers.Fetch(key, sizeOf(sets), false, Optional.empty());
+        var asked = new ByNumbers.Fetch(key, sizeOf(sets), false, Optional.empty(), false);
         return Members.of(origin.types(), ask(origin, asked, sets, shown, List.of(), context, giveUp(origin)));
     }
 
@@ -100,8 +100,13 @@ final class NumberedScans {
             Pipeline shown,
             Context context) {
         List<ShardCursor> declined = new ArrayList<>();
-        var byNumbers = new ByNumbers.Fetch(key, sizeOf(sets), true, Optional.empty());
-        List<Selection> found = ask(origin, byNumbers, sets, shown, List.of(sent), context, declined::addAll);
+        var located = new LocatedKeys(key, keys, sets);
+        var byNumbers = new ByNumbers.Fetch(key, sizeOf(sets), true, Optional.empty(), located.canSpell());
+        List<Selection> found =
+                ask(origin, byNumbers, located.numbers(), shown, List.of(sent), context, declined::addAll);
+        if (located.canSpell()) {
+            found.replaceAll(selection -> located.spell(selection, origin.spec()));
+        }
         if (!declined.isEmpty()) {
             declined.sort(Comparator.comparingInt(ShardCursor::shard));
             var rest = new Pipeline.Scan(
@@ -110,7 +115,7 @@ final class NumberedScans {
                     origin.keys(),
                     origin.estimate(),
                     Optional.of(new Pipeline.Rest(declined)));
-            var byKeys = new ByNumbers.Fetch(key, keys.size(), true, Optional.of(keys));
+            var byKeys = new ByNumbers.Fetch(key, keys.size(), true, Optional.of(keys), false);
             found.addAll(
                     ask(rest, byKeys, List.of(), new Pipeline(rest, List.of()), List.of(), context, giveUp(origin)));
             scans.note(declined.size() + " shards of " + origin.index() + " found the keys' numbers themselves");

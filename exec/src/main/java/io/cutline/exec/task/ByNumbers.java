@@ -3,6 +3,7 @@ package io.cutline.exec.task;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.join.IndexJoin;
@@ -32,13 +33,15 @@ public sealed interface ByNumbers {
      *
      * @param withNewer whether all the numbers beyond a set's extent are among them too
      * @param keys if present, no numbers come, and each shard finds those that spell these
+     * @param knowsKeys whether NULL will do for the key of a number that was sent
      */
     @Tag(1)
     record Fetch(
             Column key,
             long size,
             boolean withNewer,
-            @Added(tag = 0) Optional<Vector> keys) implements ByNumbers {}
+            @Added(tag = 0) Optional<Vector> keys,
+            @Since(7) @Added(tag = 1, skippable = true) boolean knowsKeys) implements ByNumbers {}
 
     /** The rows that join some numbers of other indices. A cursor's batch is then a place of the first join. */
     @Tag(2)

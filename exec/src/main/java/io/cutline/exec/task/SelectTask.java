@@ -64,7 +64,7 @@ final class SelectTask extends NumbersTask {
                             .map(keys -> scanner.find(one.getFirst(), keys))
                             .orElseGet(
                                     () -> Optional.of(byShard.get(one.getFirst().shard())))
-                            .map(set -> fetch(scanner, one.getFirst(), set, fetch.withNewer(), account))
+                            .map(set -> fetch(scanner, one.getFirst(), set, fetch, account))
                             .orElseGet(() -> declinedBy(one.getFirst())));
         } else {
             var select = (ByNumbers.Select) asked;
@@ -150,13 +150,16 @@ final class SelectTask extends NumbersTask {
     }
 
     private Selection fetch(
-            NumberScanner scanner, ShardReader reader, NumberSet set, boolean withNewer, MemoryAccount account) {
+            NumberScanner scanner, ShardReader reader, NumberSet set, ByNumbers.Fetch fetch, MemoryAccount account) {
+        boolean withNewer = fetch.withNewer();
         Extent known = set.extent();
         Optional<Extent> seen = fragment.numberings().extent(reader, known);
         int end = seen.filter(_ -> withNewer).orElse(known).count();
         int[] numbers =
                 Ints.concat(set.numbers(), IntStream.range(known.count(), end).toArray());
-        Optional<NumberScanner.Found> found = seen.flatMap(_ -> scanner.fetch(reader, known.name(), numbers, account));
+        int spelledFrom = fetch.knowsKeys() ? known.count() : 0;
+        Optional<NumberScanner.Found> found =
+                seen.flatMap(_ -> scanner.fetch(reader, known.name(), numbers, spelledFrom, account));
         if (found.isEmpty()) {
             return declinedBy(reader);
         }

@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -74,15 +73,18 @@ final class PlainJoinIndices implements JoinIndices {
 
     @Override
     public Optional<List<NumberSet>> locate(Origin origin, Vector keys) {
-        Set<Object> wanted = IntStream.range(0, keys.size())
-                .mapToObj(row -> canonical(keys.get(row)))
-                .collect(Collectors.toSet());
+        Map<Object, Integer> firstRows = IntStream.range(0, keys.size())
+                .boxed()
+                .collect(Collectors.toMap(row -> canonical(keys.get(row)), row -> row, Math::min));
         List<NumberSet> found = lastSeen.getOrDefault(origin, List.of()).stream()
                 .flatMap(set -> spell(origin, set.extent()).stream().map(spelled -> {
                     int[] numbers = IntStream.range(0, spelled.size())
-                            .filter(number -> wanted.contains(spelled.get(number)))
+                            .filter(number -> firstRows.containsKey(spelled.get(number)))
                             .toArray();
-                    return NumberSet.of(set.extent(), numbers, new int[numbers.length]);
+                    int[] rows = IntStream.of(numbers)
+                            .map(number -> firstRows.get(spelled.get(number)))
+                            .toArray();
+                    return NumberSet.of(set.extent(), numbers, rows);
                 }))
                 .toList();
         return Optional.of(found).filter(_ -> found.size() == origin.shards());

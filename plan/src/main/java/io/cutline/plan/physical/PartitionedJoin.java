@@ -19,8 +19,9 @@ import java.util.stream.Stream;
  * @param table the table that is divided, or {@link #INPUT}
  * @param partial gives the partial result if it is run whole
  * @param merge the steps that make the pipeline's rows from the partial results of all tasks
+ * @param locating whether each task is to find the rows of its keys by their numbers, and so repeats none of another's work
  */
-public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge) {
+public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge, boolean locating) {
     public static final int INPUT = -1;
 
     /** Empty unless the pipeline looks up a table, and then ends in something that has a partial form. */
@@ -69,7 +70,11 @@ public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge)
 
     private static PartitionedJoin dividing(int table, PhysicalPlan plan, Pipeline pipeline, StageSplit halves) {
         var partial = new PhysicalPlan(plan.tables(), new Pipeline(pipeline.source(), halves.onWorkers()));
-        return new PartitionedJoin(table, partial, halves.onCoordinator());
+        return new PartitionedJoin(table, partial, halves.onCoordinator(), false);
+    }
+
+    public PartitionedJoin asLocating() {
+        return new PartitionedJoin(table, partial, merge, true);
     }
 
     /** Whether every task can run it for itself and see the same rows, as it might not under a LIMIT. */
@@ -147,6 +152,7 @@ public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge)
      */
     public boolean isResumable() {
         return table != INPUT
+                && !locating
                 && partial.answer().steps().stream().allMatch(PartitionedJoin::goesByInputRow)
                 && input().keys().stream()
                         .noneMatch(key ->

@@ -18,7 +18,12 @@ public interface NumberScanner {
      *
      * @param numbers in any order, and perhaps repeated. Those that the shard had yet to give have no row
      */
-    Optional<Found> fetch(ShardReader reader, NumberingName name, int[] numbers, MemoryAccount memory);
+    default Optional<Found> fetch(ShardReader reader, NumberingName name, int[] numbers, MemoryAccount memory) {
+        return fetch(reader, name, numbers, 0, memory);
+    }
+
+    /** The same, with NULL for the key of each number below {@code spelledFrom}. */
+    Optional<Found> fetch(ShardReader reader, NumberingName name, int[] numbers, int spelledFrom, MemoryAccount memory);
 
     /**
      * The numbers that spell any of these keys, in the epoch that a scan would answer in. Empty if there is none. It needs no

@@ -82,10 +82,10 @@ final class OriginScanner implements NumberScanner {
     }
 
     @Override
-    public Optional<Found> fetch(ShardReader reader, NumberingName name, int[] numbers, MemoryAccount memory) {
+    public Optional<Found> fetch(ShardReader reader, NumberingName name, int[] numbers, int spelledFrom, MemoryAccount memory) {
         return node.open((PartsReader) reader, name).map(opened -> {
             try (opened) {
-                return fetch(opened, numbers, memory);
+                return fetch(opened, numbers, spelledFrom, memory);
             }
         });
     }
@@ -102,7 +102,7 @@ final class OriginScanner implements NumberScanner {
         });
     }
 
-    private Found fetch(NumberedReader reader, int[] numbers, MemoryAccount memory) {
+    private Found fetch(NumberedReader reader, int[] numbers, int spelledFrom, MemoryAccount memory) {
         int[] slots = reader.numbering().slotsOfNumbers(numbers, reader.seen());
         int[] withRows = new int[slots.length];
         int count = 0;
@@ -114,7 +114,7 @@ final class OriginScanner implements NumberScanner {
         int[] places = filter.flatMap(some -> some.bind(reader, memory))
                 .map(test -> test.passing(slots, asked))
                 .orElseGet(() -> pick(asked, new SlotRows(reader, pick(slots, asked), scan, memory).passing()));
-        Batch rows = new SlotRows(reader, pick(slots, places), scan, memory).read(output);
+        Batch rows = new SlotRows(reader, pick(slots, places), scan, memory).read(output, spelledFrom);
         memory.add(rows.sizeInBytes());
         return new Found(reader.extent(), places, rows);
     }

@@ -134,7 +134,7 @@ final class Selector implements AutoCloseable {
         for (int i = 0; i < slots.length; i++) {
             codes[i] = values.rows() + i;
         }
-        values.add(new SlotRows(reader, slots, scan, memory).read(values.columns()));
+        values.add(new SlotRows(reader, slots, scan, memory).read(values.columns(), 0));
         return CodeRuns.encode(codes, slots.length, IntUnaryOperator.identity());
     }
 

@@ -34,8 +34,8 @@ record SlotRows(NumberedReader reader, int[] slots, PartScan scan, MemoryAccount
                 .toArray();
     }
 
-    /** A row for each slot. It is not left charged. */
-    Batch read(List<Column> columns) {
+    /** A row for each slot. It is not left charged. The key of a number below {@code spelledFrom} is given as NULL. */
+    Batch read(List<Column> columns, int spelledFrom) {
         Column key = reader.numbering().epoch().key();
         List<Column> others =
                 columns.stream().filter(column -> !column.equals(key)).toList();
@@ -43,7 +43,7 @@ record SlotRows(NumberedReader reader, int[] slots, PartScan scan, MemoryAccount
                 Reservation forKeys = new Reservation(memory)) {
             List<Vector> vectors = new ArrayList<>(
                     others.isEmpty() ? List.of() : readStored(others, forRows).columns());
-            Vector keys = others.size() < columns.size() ? spell(key, forKeys) : null;
+            Vector keys = others.size() < columns.size() ? spell(key, spelledFrom, forKeys) : null;
             for (int position = 0; position < columns.size(); position++) {
                 if (columns.get(position).equals(key)) {
                     vectors.add(position, keys);
@@ -70,13 +70,14 @@ record SlotRows(NumberedReader reader, int[] slots, PartScan scan, MemoryAccount
     }
 
     /** From the numbering, since the parts would enter every key of theirs in a dictionary. */
-    private Vector spell(Column key, Reservation working) throws IOException {
+    private Vector spell(Column key, int from, Reservation working) throws IOException {
         KeyList.Keys keys = reader.numbering().keys(reader.seen());
         long bytes = (long) BYTES_PER_KEY * slots.length;
         working.cover(bytes);
         VectorBuilder spelt = new VectorBuilder(key.type(), slots.length);
         for (int slot : slots) {
-            BytesRef one = keys.at(reader.seen().numberOf(slot));
+            int number = reader.seen().numberOf(slot);
+            BytesRef one = number < from ? null : keys.at(number);
             if (one == null) {
                 spelt.addNull();
             } else {
