@@ -1,5 +1,7 @@
 package io.cutline.cluster.meta;
 
+import com.google.common.collect.Maps;
+import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
@@ -17,6 +19,7 @@ final class Heartbeats {
     private record Beat(NodeInfo node, long version, long unwritableMillis, boolean slowDisk, long atNanos) {}
 
     private final Map<String, Beat> beats = new HashMap<>();
+    private final Map<String, DiskRoom> rooms = new HashMap<>();
     private final long electedNanos;
     /** Silence before this proves nothing, since nobody was listening. */
     private long listeningSinceNanos;
@@ -43,6 +46,7 @@ final class Heartbeats {
     }
 
     void heard(MetadataCalls.Poll poll, long nowNanos) {
+        poll.room().ifPresent(room -> rooms.put(poll.node().name(), room));
         beats.put(
                 poll.node().name(),
                 new Beat(poll.node(), poll.held().version(), poll.unwritableMillis(), poll.slowDisk(), nowNanos));
@@ -104,6 +108,11 @@ final class Heartbeats {
                 .map(beat -> beat.node().name())
                 .filter(state::isUp)
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** What the nodes that are listed as up last said of their disks. */
+    Map<String, DiskRoom> rooms(ClusterState state) {
+        return Map.copyOf(Maps.filterKeys(rooms, state::isUp));
     }
 
     /** The nodes that are listed as up, but have not been heard from as they would be if they were well. */

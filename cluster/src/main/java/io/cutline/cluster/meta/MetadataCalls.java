@@ -1,7 +1,9 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.net.state.History;
 import io.cutline.net.state.NodeInfo;
@@ -36,7 +38,8 @@ final class MetadataCalls {
             Set<UUID> closed,
             @Added(tag = 0, skippable = true) long unwritableMillis,
             @Added(tag = 1, skippable = true) boolean slowDisk,
-            @Added(tag = 6) Optional<Witness> witness) {}
+            @Added(tag = 6) Optional<Witness> witness,
+            @Since(7) @Added(tag = 7, skippable = true) Optional<DiskRoom> room) {}
 
     /**
      * The newest state that a node has stored, which may be from before its process began.

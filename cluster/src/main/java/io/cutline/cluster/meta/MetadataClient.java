@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
@@ -87,6 +88,7 @@ public final class MetadataClient implements Catalog {
     private int misses;
     private int silences;
     private int nameRefusals;
+    private volatile Optional<DiskRoom> room = Optional.empty();
 
     /** For a node whose disk never fails. */
     MetadataClient(NodeInfo self, Transport transport, Scheduler scheduler, Supplier<Optional<GroupInfo>> voters) {
@@ -485,7 +487,8 @@ public final class MetadataClient implements Catalog {
                                 vouched,
                                 unwritableFor.get().toMillis(),
                                 hasSlowDisk.getAsBoolean(),
-                                Optional.of(witness())),
+                                Optional.of(witness()),
+                                room),
                         timeout)
                 .thenComposeAsync(answer -> hear(base, answer.stateUpdate()).thenApply(_ -> answer), scheduler)
                 .thenAcceptAsync(
@@ -562,5 +565,10 @@ public final class MetadataClient implements Catalog {
                 joined.complete(null);
             }
         }
+    }
+
+    /** The leader hears of it with each poll from now on. */
+    public void report(Optional<DiskRoom> measured) {
+        room = measured;
     }
 }

@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.placement.PlacementPlanner;
+import io.cutline.cluster.placement.Rooms;
 import io.cutline.cluster.placement.StalledIndices;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -310,7 +311,11 @@ final class MetadataLeader {
         }
         PlanInput input = new PlanInput(
                 state.version(),
-                new PlacementPlanner.Conditions(heartbeats.goneFor(rebuildAfter, state, now), doubtful, starved));
+                new PlacementPlanner.Conditions(
+                        heartbeats.goneFor(rebuildAfter, state, now),
+                        doubtful,
+                        starved,
+                        Rooms.thatMatter(heartbeats.rooms(state))));
         List<GroupChange> changes =
                 needsNoPlan.equals(Optional.of(input)) ? List.of() : plan(state, input.conditions());
         if (changes.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.cutline.cluster.placement;
 
+import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
@@ -41,8 +42,9 @@ public final class PlacementPlanner {
      * @param gone the nodes that have been down too long to wait for
      * @param doubtful the groups whose start the metadata may have forgotten
      * @param unrest whether so many nodes have just fallen silent that they are probably only starved
+     * @param rooms by node
      */
-    public record Conditions(Set<String> gone, Set<UUID> doubtful, boolean unrest) {}
+    public record Conditions(Set<String> gone, Set<UUID> doubtful, boolean unrest, Map<String, DiskRoom> rooms) {}
 
     private final ClusterState state;
     private final Conditions conditions;
@@ -53,6 +55,7 @@ public final class PlacementPlanner {
     private final NodeCounts allReplicas;
     private final NodeCounts allLeaders;
     private final NodeCounts arrivals;
+    private final Rooms rooms;
     private final Map<Set<String>, Set<String>> completions = new HashMap<>();
     private final List<GroupChange> changes = new ArrayList<>();
 
@@ -69,6 +72,9 @@ public final class PlacementPlanner {
                 .filter(this::canMove)
                 .flatMap(group ->
                         group.planned().stream().filter(node -> !group.readers().contains(node))));
+        rooms = new Rooms(conditions.rooms());
+        // A replica that has just arrived may not be in its node's report yet.
+        state.dataGroups().forEach(group -> group.planned().forEach(node -> rooms.noteArrival(group, node)));
         state.dataGroups()
                 .forEach(group -> group.target().stream()
                         .filter(dataTakers::contains)
@@ -172,6 +178,7 @@ public final class PlacementPlanner {
                 state,
                 new Spread(NodeCounts.replicas(index.groups().stream()), allReplicas, tolerated),
                 arrivals,
+                rooms,
                 completions);
     }
 

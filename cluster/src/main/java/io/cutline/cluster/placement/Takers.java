@@ -18,15 +18,22 @@ final class Takers {
     private final ClusterState state;
     private final Spread replicas;
     private final NodeCounts arrivals;
+    private final Rooms rooms;
     private final Map<Set<String>, Set<String>> completions;
     private final Map<String, List<String>> zones;
     private boolean sorted;
 
     /** {@code completions} gives the nodes that some group has beside a set of others. */
-    Takers(ClusterState state, Spread replicas, NodeCounts arrivals, Map<Set<String>, Set<String>> completions) {
+    Takers(
+            ClusterState state,
+            Spread replicas,
+            NodeCounts arrivals,
+            Rooms rooms,
+            Map<Set<String>, Set<String>> completions) {
         this.state = state;
         this.replicas = replicas;
         this.arrivals = arrivals;
+        this.rooms = rooms;
         this.completions = completions;
         zones = InitialPlacement.dataTakers(state).stream()
                 .collect(Collectors.groupingBy(state::zoneOf, TreeMap::new, Collectors.toCollection(ArrayList::new)));
@@ -40,22 +47,25 @@ final class Takers {
     void retarget(GroupInfo from, GroupInfo to) {
         from.planned().forEach(node -> replicas.add(node, -1));
         to.planned().forEach(node -> replicas.add(node, 1));
-        to.planned().stream().filter(node -> !from.readers().contains(node)).forEach(node -> arrivals.add(node, 1));
+        to.planned().stream().filter(node -> !from.readers().contains(node)).forEach(node -> {
+            arrivals.add(node, 1);
+            rooms.noteArrival(to, node);
+        });
         sorted = false;
     }
 
     /**
-     * The node to join those {@code staying}: of the emptiest zone the lightest, and of those one that makes no new set
+     * The node to join those {@code staying}: of the emptiest zone the lightest that has room, and of those one that makes no new set
      * of nodes share data. Empty also while that node is busy: settling for a heavier one would mean moving the replica twice.
      */
     Optional<String> best(GroupInfo group, List<String> staying) {
-        return best(staying, node -> !group.planned().contains(node));
+        return best(staying, node -> !group.planned().contains(node) && rooms.fits(group, node));
     }
 
     /** The node for a new learner: the lightest, in any zone. A voter that is leaving is not one, as it has yet to be removed. */
     Optional<String> bestLearner(GroupInfo group, List<String> learners) {
         List<String> voters = group.voterHosts();
-        return best(List.of(), node -> !voters.contains(node) && !learners.contains(node));
+        return best(List.of(), node -> !voters.contains(node) && !learners.contains(node) && rooms.fits(group, node));
     }
 
     private Optional<String> best(List<String> staying, Predicate<String> outside) {

@@ -202,7 +202,8 @@ final class JoinTasks {
         }
         int most = Math.min(
                 MOST_TASKS, Math.min(index.settings().shards(), holders(index).size()));
-        return (int) Math.min(most, partitionedJoin.rows() / (partitionedJoin.locating() ? locatedRowsEach() : rowsEach()));
+        return (int)
+                Math.min(most, partitionedJoin.rows() / (partitionedJoin.locating() ? locatedRowsEach() : rowsEach()));
     }
 
     /**

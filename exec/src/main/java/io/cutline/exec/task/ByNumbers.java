@@ -41,7 +41,8 @@ public sealed interface ByNumbers {
             long size,
             boolean withNewer,
             @Added(tag = 0) Optional<Vector> keys,
-            @Since(7) @Added(tag = 1, skippable = true) boolean knowsKeys) implements ByNumbers {}
+            @Since(7) @Added(tag = 1, skippable = true) boolean knowsKeys)
+            implements ByNumbers {}
 
     /** The rows that join some numbers of other indices. A cursor's batch is then a place of the first join. */
     @Tag(2)

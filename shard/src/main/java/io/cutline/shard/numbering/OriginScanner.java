@@ -82,7 +82,8 @@ final class OriginScanner implements NumberScanner {
     }
 
     @Override
-    public Optional<Found> fetch(ShardReader reader, NumberingName name, int[] numbers, int spelledFrom, MemoryAccount memory) {
+    public Optional<Found> fetch(
+            ShardReader reader, NumberingName name, int[] numbers, int spelledFrom, MemoryAccount memory) {
         return node.open((PartsReader) reader, name).map(opened -> {
             try (opened) {
                 return fetch(opened, numbers, spelledFrom, memory);

@@ -145,7 +145,8 @@ final class Renewal {
         if (epochs.isEmpty()) {
             return scans.get() < scansToRepay()
                     ? Optional.empty()
-                    : Optional.of(new Write.Renumber(key, demand.orderAfter(List.of(), true, reader), 0, oldestAwaited()));
+                    : Optional.of(
+                            new Write.Renumber(key, demand.orderAfter(List.of(), true, reader), 0, oldestAwaited()));
         }
         LocalEpoch newest = epochs.getLast();
         Epoch epoch = newest.epoch();

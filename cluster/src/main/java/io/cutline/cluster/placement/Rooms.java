@@ -1,0 +1,47 @@
+package io.cutline.cluster.placement;
+
+import io.cutline.cluster.disk.DiskRoom;
+import io.cutline.net.state.GroupInfo;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+
+/** The room that is left on the nodes' disks once the replicas that are on their way have arrived. A node that has not said has enough. */
+public final class Rooms {
+    private final Map<String, DiskRoom> reported;
+    private final Map<UUID, Long> groupBytes = new HashMap<>();
+    private final Map<String, Long> arrivingBytes = new HashMap<>();
+
+    Rooms(Map<String, DiskRoom> reported) {
+        this.reported = reported;
+        reported.values()
+                .forEach(room ->
+                        room.replicaBytes().forEach((group, bytes) -> groupBytes.merge(group, bytes, Math::max)));
+    }
+
+    /** None, while every node has room for all that it could be sent at once. Plans then need not be made anew with each report. */
+    public static Map<String, DiskRoom> thatMatter(Map<String, DiskRoom> reported) {
+        long largest = reported.values().stream()
+                .flatMap(room -> room.replicaBytes().values().stream())
+                .reduce(0L, Math::max);
+        return reported.values().stream()
+                        .allMatch(room -> room.spareBytes() >= PlacementPlanner.MAX_ARRIVALS_PER_NODE * largest)
+                ? Map.of()
+                : reported;
+    }
+
+    void noteArrival(GroupInfo group, String node) {
+        arrivingBytes.merge(node, bytesToCome(group, node), Long::sum);
+    }
+
+    boolean fits(GroupInfo group, String node) {
+        DiskRoom room = reported.get(node);
+        return room == null || room.spareBytes() - arrivingBytes.getOrDefault(node, 0L) >= bytesToCome(group, node);
+    }
+
+    private long bytesToCome(GroupInfo group, String node) {
+        long present =
+                reported.containsKey(node) ? reported.get(node).replicaBytes().getOrDefault(group.id(), 0L) : 0;
+        return groupBytes.getOrDefault(group.id(), 0L) - present;
+    }
+}
