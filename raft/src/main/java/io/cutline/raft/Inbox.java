@@ -126,8 +126,7 @@ final class Inbox {
 
     CompletableFuture<byte[]> stand(Calls.Encoded request) {
         return handle(() -> trusted(request)
-                .server()
-                .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request.message()))
+                .stand(StartLeaderElectionRequestProto.parseFrom(request.message()))
                 .toByteArray());
     }
 

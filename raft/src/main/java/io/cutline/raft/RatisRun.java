@@ -20,6 +20,7 @@ import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -59,6 +60,7 @@ final class RatisRun implements AutoCloseable {
     private final AtomicLong callIds = new AtomicLong();
     private volatile Optional<LearnerFeed> learnerFeed = Optional.empty();
     private volatile boolean closed;
+    private volatile long calledToStandInTerm = -1;
 
     /** While the machine is durable only this far, there is nothing more to drop. */
     private long truncatedAtIndex = -1;
@@ -317,9 +319,23 @@ final class RatisRun implements AutoCloseable {
 
     /** Starts an election with no pre-vote, by the message that a leader sends its heir. False if Ratis declines. */
     boolean standInPlaceOf(String leader) throws IOException {
-        return server.startLeaderElection(callToStand(leader, wiring.transport().self(), last()))
+        return stand(callToStand(leader, wiring.transport().self(), last()))
                 .getServerReply()
                 .getSuccess();
+    }
+
+    /** Takes that message. */
+    StartLeaderElectionReplyProto stand(StartLeaderElectionRequestProto call) throws IOException {
+        long term = term();
+        StartLeaderElectionReplyProto reply = server.startLeaderElection(call);
+        if (reply.getServerReply().getSuccess()) {
+            calledToStandInTerm = term;
+        }
+        return reply;
+    }
+
+    boolean wasCalledToStandIn(long term) {
+        return calledToStandInTerm == term;
     }
 
     /** Sends that message to a fellow follower whose log ends at {@code last}, and does not wait. */

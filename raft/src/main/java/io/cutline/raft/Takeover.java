@@ -9,6 +9,7 @@ import io.cutline.net.health.Peer;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.raft.recovery.Machine;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A follower's way to replace a leader that is dead, ahead of the election, or that lags, but is heard often enough to put that off.
+ * A follower's way to replace a leader that is dead or silent, ahead of the election, or that lags, but is heard often enough to put that off.
  * One of the followers stands as if it
  * had been handed the lead, so the leader, whose every message may take seconds, has no part in it. Raft is safe
  * whoever stands and whenever. Checked several times a second, in turn with the replica's messages.
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * Their logs then stand still, and all who compare them choose the same heir, which is sure of their votes.
  */
 final class Takeover {
-    /** @param dead whether it stands only if the receiver also finds the leader dead */
+    /** @param dead whether it stands only if the receiver also finds the leader dead or silent */
     record Motion(UUID group, long term, @Added(tag = 0) boolean dead) {}
 
     /** A follower's word, once it has stopped taking appends. */
@@ -44,11 +45,15 @@ final class Takeover {
 
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
 
+    /** So that a follower which was itself paused first reads the appends that are waiting. */
+    private static final int FEWEST_QUIET_CHECKS = 3;
+
     private final Wiring wiring;
     private final PeerHealth health;
     private final Inbox inbox;
     private final Supplier<RatisRun> run;
     private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
+    private long quietChecks;
 
     /** Writes that would fill any node's link give each leader a backlog in turn, and must not keep the lead going round. */
     private long heedBacklogFromNanos = System.nanoTime();
@@ -67,14 +72,14 @@ final class Takeover {
             return;
         }
         health.watchVoters(voters);
+        quietChecks = inbox.hasHeardLeaderWithin(wiring.settings().heartbeat()) ? 0 : quietChecks + 1;
         long term = ratis.term();
         Optional<String> leader = ratis.leader().filter(node -> !node.equals(self()));
         if (leader.isEmpty() || !attempt.isDone() || !wiring.gate().isTrusted()) {
             return;
         }
-        Motion motion =
-                new Motion(wiring.group(), term, health.peer(leader.get()).isDead());
-        List<CompletableFuture<Optional<Stance>>> allies = alliesAgainst(leader.get(), voters).stream()
+        Motion motion = new Motion(wiring.group(), term, isGone(leader.get()));
+        List<CompletableFuture<Optional<Stance>>> allies = alliesAgainst(leader.get(), motion, voters).stream()
                 .map(ally -> put(motion, ally))
                 .toList();
         if (!allies.isEmpty()) {
@@ -105,39 +110,57 @@ final class Takeover {
     Stance shun(Motion motion) {
         RatisRun ratis = run.get();
         long term = motion.term();
-        if (motion.dead()
-                && ratis.leader()
-                        .filter(leader -> !health.peer(leader).isDead())
-                        .isPresent()) {
+        if (motion.dead() && ratis.leader().filter(leader -> !isGone(leader)).isPresent()) {
             ratis.leader().ifPresent(health::checkIfDead);
-            throw ErrorCode.UNAVAILABLE.error("this replica has not found the leader of term ", term, " dead");
+            throw ErrorCode.UNAVAILABLE.error("this replica has not found the leader of term ", term, " gone");
         }
         if (!wiring.gate().isTrusted() || ratis.term() != term || ratis.isLeader()) {
             throw ErrorCode.UNAVAILABLE.error("this replica is no trusted follower in term ", term);
+        }
+        // A candidate raises its term only a moment later. Were it passed over meanwhile, two would split the vote.
+        boolean standing = ratis.isStanding();
+        if (standing && (motion.dead() || ratis.wasCalledToStandIn(term))) {
+            throw ErrorCode.UNAVAILABLE.error("this replica is standing already");
         }
         inbox.shunLeaderOf(term);
         return new Stance(
                 self(),
                 ratis.last(),
-                ratis.voters().isEligible(self()) && !ratis.isStanding(),
+                ratis.voters().isEligible(self()) && !standing,
                 inbox.hasHeardLeaderWithin(wiring.settings().heartbeat().multipliedBy(4)));
     }
 
-    private List<String> alliesAgainst(String leader, List<String> voters) {
+    /**
+     * Ratis looks for silence only once in each election timeout, and so may take nearly three to notice it. A leader that answers any
+     * call at all is only busy, and gets that long.
+     */
+    private boolean isGone(String leader) {
+        Peer peer = health.peer(leader);
+        Duration timeout = wiring.settings().electionTimeout();
+        return peer.isDead()
+                || (quietChecks >= FEWEST_QUIET_CHECKS
+                        && !inbox.hasHeardLeaderWithin(timeout)
+                        && peer.nanosSinceHeard() >= timeout.toNanos());
+    }
+
+    private List<String> alliesAgainst(String leader, Motion motion, List<String> voters) {
+        if (motion.dead()) {
+            return health.survivorsOf(leader, voters);
+        }
         List<String> allies = health.alliesAgainst(leader, voters);
         return allies.isEmpty() && System.nanoTime() - heedBacklogFromNanos >= 0
                 ? health.alliesAgainstBacklogged(leader, voters)
                 : allies;
     }
 
-    /** A leader that has gone silent for all of them is left to the election that is due. */
-    private void replace(String leader, boolean dead, List<Stance> followers) throws IOException {
+    /** A leader that lags and has then gone silent for all of them is left until they find it gone. */
+    private void replace(String leader, boolean gone, List<Stance> followers) throws IOException {
         Stance heir = Collections.max(followers, Stance.BY_CLAIM);
-        if (!heir.mayStand() || (!dead && followers.stream().noneMatch(Stance::hearsLeader))) {
+        if (!heir.mayStand() || (!gone && followers.stream().noneMatch(Stance::hearsLeader))) {
             return;
         }
         RatisRun ratis = run.get();
-        if (!dead) {
+        if (!gone) {
             // Should the heir lose after all, whoever wins must not hand the lead back.
             health.blame(leader, ratis.voters().all());
         }
@@ -150,9 +173,9 @@ final class Takeover {
                 "Taking the lead of group {} from {}, which {}. {} stands",
                 wiring.group(),
                 leader,
-                dead ? "is dead" : "lags",
+                health.peer(leader).isDead() ? "is dead" : gone ? "is silent" : "lags",
                 heir.node());
-        heedBacklogFromNanos = dead ? heedBacklogFromNanos : System.nanoTime() + Peer.PROBATION.toNanos();
+        heedBacklogFromNanos = gone ? heedBacklogFromNanos : System.nanoTime() + Peer.PROBATION.toNanos();
     }
 
     private String self() {

@@ -9,10 +9,13 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.raft.recovery.RecoveryElection;
 import io.cutline.simulation.Stalls;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,6 +57,47 @@ class TakeoverTest {
             List.of("b", "c").forEach(follower -> group.failCalls(follower, ping));
             group.stop("a");
             eventually().until(() -> group.tryWrite(0));
+        }
+    }
+
+    /** Ratis's own timers may by chance come first. No ordinary election can succeed here, so the story then starts again. */
+    @Test
+    void andFromOneThatIsSilent() {
+        eventually()
+                .pollInSameThread()
+                .ignoreException(ConditionTimeoutException.class)
+                .untilAsserted(() -> {
+                    try (TestGroup group = new TestGroup(Files.createTempDirectory(root, "story"), "a", "b", "c")) {
+                        group.assertWhole();
+                        TestGroup.Node first = group.leader();
+                        long term = first.term();
+                        group.slowDown(RecoveryElection.REPORT, Duration.ofMinutes(1));
+
+                        group.isolate(first.self());
+
+                        eventually()
+                                .atMost(Duration.ofSeconds(5))
+                                .until(() -> group.currentLeader()
+                                        .filter(heir -> heir.term() > term)
+                                        .isPresent());
+                        group.heal();
+                        group.assertWhole();
+                    }
+                });
+    }
+
+    @Test
+    void butNotFromOneThatAnotherFollowerStillHears() throws IOException {
+        try (TestGroup group = new TestGroup(root, "a", "b", "c");
+                Stalls stalls = new Stalls(root)) {
+            long term = group.leader("a").term();
+            group.assertWhole();
+            group.cut("a", "b");
+            group.cut("b", "a");
+            throughout()
+                    .untilAsserted(() -> stalls.assertUnlessStalledFor(
+                            TestGroup.ELECTION_STALL,
+                            () -> assertThat(group.node("c").term()).isEqualTo(term)));
         }
     }
 
@@ -102,6 +146,29 @@ class TakeoverTest {
             group.slowDown("a", Duration.ofMillis(150), Rpc.Lane.values());
             eventually().until(() -> group.leader().self().equals("b"));
             assertElectedAtOnce(group, stalls, term);
+        }
+    }
+
+    /** The others would choose a second heir, and the two would split the vote. */
+    @Test
+    void aCandidateForTheLeadOfOneThatIsGoneDoesNotLetItselfBePassedOver() throws IOException {
+        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
+            group.leader("a");
+            group.assertWhole();
+            group.isolate("b");
+            var candidate = (RatisReplica) group.node("b").replica;
+            eventually().until(() -> candidate.running().isStanding());
+            var motion = new Takeover.Motion(group.id(), candidate.term(), true);
+
+            List<Takeover.Stance> stances = new CopyOnWriteArrayList<>();
+            eventually()
+                    .until(() -> candidate
+                            .shun(motion)
+                            .thenApply(stance -> stances.add(stance) && !stance.mayStand())
+                            .exceptionally(refusal -> refusal.getMessage().contains("standing already"))
+                            .join());
+
+            assertThat(stances).allMatch(Takeover.Stance::mayStand);
         }
     }
 

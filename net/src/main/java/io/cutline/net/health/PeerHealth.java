@@ -215,7 +215,7 @@ public final class PeerHealth {
      */
     public synchronized List<String> alliesAgainst(String leader, Collection<String> voters) {
         if (peer(leader).isDead()) {
-            return majority(leader, voters, fellow -> !peer(fellow).isDead());
+            return survivorsOf(leader, voters);
         }
         return majority(
                 leader,
@@ -224,6 +224,11 @@ public final class PeerHealth {
                                 && opinion(fellow, leader).lagsBehind(spread(fellow)))
                         || losesPackets(leader, fellow)
                         || (stallsWidely(leader) && isSoundBothWays(fellow)));
+    }
+
+    /** The other followers that are not known to be dead, if with this node they are a majority of the voters. Otherwise none. */
+    public List<String> survivorsOf(String leader, Collection<String> voters) {
+        return majority(leader, voters, fellow -> !peer(fellow).isDead());
     }
 
     /**
