@@ -1,5 +1,7 @@
 package io.cutline.cluster.data;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.net.health.Peer;
 import io.cutline.net.health.PeerHealth;
@@ -9,6 +11,7 @@ import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -38,11 +41,14 @@ final class LeaderCache {
     /** A node that said that it led in this term, and had applied the log this far. */
     record Leader(String node, long term, long appliedIndex) {}
 
+    private record Waiter(long term, Runnable wake) {}
+
     private final Relays relays;
     private final Scheduler scheduler;
     private final PeerHealth health;
     private final Map<UUID, Leader> known = new HashMap<>();
     private final Map<UUID, Map<String, Polls>> polls = new HashMap<>();
+    private final SetMultimap<UUID, Waiter> waiters = LinkedHashMultimap.create();
 
     private final Checks ofQuietLeaders = new Checks(Duration.ofMillis(20));
     private final Checks ofAnsweringLeaders = new Checks(OVERLOADED_GAP);
@@ -69,7 +75,25 @@ final class LeaderCache {
     }
 
     private void heard(UUID group, Leader leader) {
+        Leader before = known.get(group);
         known.merge(group, leader, (old, _) -> leader.term() >= old.term() ? leader : old);
+        if (before == null || leader.term() > before.term()) {
+            List.copyOf(waiters.get(group)).forEach(waiter -> wakeIfBehind(group, waiter));
+        }
+    }
+
+    /** Runs a task when it hears of a later leader, perhaps more than once. Gives the way to call that off. */
+    Runnable whenSucceeded(UUID group, Leader leader, Runnable task) {
+        var waiter = new Waiter(leader.term(), task);
+        waiters.put(group, waiter);
+        wakeIfBehind(group, waiter);
+        return () -> waiters.remove(group, waiter);
+    }
+
+    private void wakeIfBehind(UUID group, Waiter waiter) {
+        if (of(group).filter(newest -> newest.term() > waiter.term()).isPresent()) {
+            waiter.wake().run();
+        }
     }
 
     void doubt(UUID group, Leader leader) {

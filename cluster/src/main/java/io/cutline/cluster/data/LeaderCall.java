@@ -98,8 +98,10 @@ final class LeaderCall {
         GroupCalls.Request request = new GroupCalls.Request(group.id(), leader.term(), afterIndex, operation);
         CompletableFuture<Reply> call = context.relays().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
         watch(leader, call);
+        Runnable stopWaiting = context.leaders().whenSucceeded(group.id(), leader, () -> call.cancel(false));
         call.whenCompleteAsync(
                 (reply, failure) -> {
+                    stopWaiting.run();
                     if (failure == null) {
                         onReply(leader, reply);
                     } else {
@@ -114,15 +116,8 @@ final class LeaderCall {
     private void watch(Leader leader, CompletableFuture<Reply> call) {
         Duration pause = context.leaders().timings().areSparing() ? WATCH_SPARINGLY_EVERY : WATCH_EVERY;
         Scheduler.Timer timer = context.scheduler().schedule(pause, () -> {
-            if (context.leaders()
-                    .of(group.id())
-                    .filter(newest -> newest.term() > leader.term())
-                    .isPresent()) {
-                call.cancel(false);
-            } else {
-                placement().ifPresent(placed -> context.leaders().check(placed, leader));
-                watch(leader, call);
-            }
+            placement().ifPresent(placed -> context.leaders().check(placed, leader));
+            watch(leader, call);
         });
         call.whenComplete((_, _) -> timer.cancel());
     }

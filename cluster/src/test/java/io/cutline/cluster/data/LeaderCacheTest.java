@@ -102,6 +102,17 @@ class LeaderCacheTest {
     }
 
     @Test
+    void aWriteGoesToTheSuccessorAsSoonAsThatIsKnown() {
+        sim.node("a").orElseThrow().pause();
+        elect("b");
+        while (!sim.takeCallCounts().containsKey(GroupCalls.STATUS.name())) {
+            sim.run(Duration.ofMillis(1));
+        }
+        sim.run(Duration.ofMillis(30));
+        assertThat(writesByNode).containsKey("b");
+    }
+
+    @Test
     void theSuccessorOfASilentLeaderIsFoundPromptly() {
         sim.node("a").orElseThrow().pause();
         sim.run(Duration.ofSeconds(1));
