@@ -2,7 +2,7 @@
 
     soak.py --node-cores 0-23 --generator-cores 24-31
 
-It needs 32 quiet cores, 60 GB of memory and 15 GB of disk. Options that it does not know go to `bin/cutline bench`,
+It needs 32 quiet cores, 80 GB of memory and 15 GB of disk. Options that it does not know go to `bin/cutline bench`,
 which offers the load, deals the faults and replays every answer. This adds the drain, and samples the nodes from
 outside. It says BUG if
 

@@ -160,6 +160,8 @@ public final class BenchCommand implements Callable<Integer> {
         orderShards.ifPresent(shards -> profile = profile.withOrderShards(shards));
         try (Target target = cluster.open(profile, fault.cutsLinks());
                 var router = new Router(target.nodes())) {
+            Optional<String> allCores =
+                    generatorCores.isPresent() ? Optional.of(Processes.ownCores()) : Optional.empty();
             generatorCores.ifPresent(Processes::pinSelf);
             var records = new Records(recordsFolder.orElseGet(target::recordsFolder));
             double loadSeconds = skipLoad ? Double.NaN : load(router, records);
@@ -185,6 +187,8 @@ public final class BenchCommand implements Callable<Integer> {
                             router.node(router.choose(0)),
                             records.dataset().profile().tables())
                     : Totals.NONE;
+            // The nodes are idle while their answers are checked.
+            allCores.ifPresent(Processes::pinSelf);
             return reporting.conclude(outcome.run().get(), outcome.answers(), totals, records);
         }
     }

@@ -6,7 +6,8 @@ import java.time.Instant;
 
 /** What the cluster answered to a query, at which cut, as {@link Cut#seqNos} has it, and when the last row came. */
 public record Answer(Query query, String seqNos, Digest digest, Instant received) implements Serializable {
+    /** Dozens of answers share a cut, whose text takes kilobytes. */
     public Answer(Query query, String seqNos, Digest digest) {
-        this(query, seqNos, digest, Instant.now());
+        this(query, seqNos.intern(), digest, Instant.now());
     }
 }

@@ -5,6 +5,7 @@ import static io.cutline.harness.history.Partial.row;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.history.Versions.Order;
 import io.cutline.harness.history.Versions.Supplier;
+import io.cutline.harness.history.Versions.Version;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Query;
 import io.cutline.harness.workload.QueryKind;
@@ -15,14 +16,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -96,6 +101,36 @@ public final class Loops implements Oracle {
                 .map(query -> query.parameters().getFirst())
                 .collect(Collectors.toSet());
         versions = new Versions(data, logs, part, buyers);
+    }
+
+    private Loops(Dataset data, Versions versions) {
+        this.data = data;
+        this.versions = versions;
+    }
+
+    /** Loops that are right only at these answers' cuts. They pass over no version that none of those holds, as most are in a long run. */
+    Loops narrowedTo(List<Answer> answers) {
+        List<At> all =
+                answers.stream().map(Answer::seqNos).distinct().map(At::parse).toList();
+        return new Loops(
+                data,
+                new Versions(
+                        versions,
+                        mayBeInAny(all, At::orders, Table.ORDERS),
+                        mayBeInAny(all, At::suppliers, Table.SUPPLIERS)));
+    }
+
+    private Predicate<Version> mayBeInAny(List<At> all, Function<At, long[]> numbers, Table table) {
+        var byShard = new LongSummaryStatistics[data.profile().shards(table)];
+        Arrays.setAll(
+                byShard,
+                shard -> all.stream()
+                        .map(numbers)
+                        .filter(cut -> shard < cut.length)
+                        .mapToLong(cut -> cut[shard])
+                        .summaryStatistics());
+        return version -> version.first() <= byShard[version.shard()].getMax()
+                && byShard[version.shard()].getMin() <= version.last();
     }
 
     /** Right only if this part is the whole. */

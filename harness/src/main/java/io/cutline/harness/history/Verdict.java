@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,6 +27,8 @@ import java.util.stream.Stream;
  * @param wrong a description of each wrong one
  */
 public record Verdict(int answers, Map<QueryKind, Long> checkedByKind, List<String> wrong) {
+    /** Answering so many takes several times as long as narrowing the history to their cuts. */
+    private static final int ANSWERS_AT_A_TIME = 10_000;
 
     public static Verdict unchecked(List<Answer> answers) {
         return new Verdict(answers.size(), Map.of(), List.of());
@@ -56,11 +59,26 @@ public record Verdict(int answers, Map<QueryKind, Long> checkedByKind, List<Stri
         if (checked() == answers) {
             return this;
         }
-        Verdict second = of(all, replay.loops(all), ChronoUnit.FOREVER.getDuration());
+        Verdict second = inStretches(all, replay.loops(all), ANSWERS_AT_A_TIME);
         return new Verdict(
                 answers,
                 second.checkedByKind,
                 Stream.concat(wrong.stream(), second.wrong.stream()).distinct().toList());
+    }
+
+    /** Checks all answers, in stretches of those that came at about the same time. */
+    static Verdict inStretches(List<Answer> all, Loops loops, int length) {
+        List<Answer> byTime =
+                all.stream().sorted(Comparator.comparing(Answer::received)).toList();
+        Map<QueryKind, Long> checked = new TreeMap<>();
+        List<String> wrong = new ArrayList<>();
+        for (List<Answer> stretch :
+                byTime.stream().gather(Gatherers.windowFixed(length)).toList()) {
+            Verdict verdict = of(stretch, loops.narrowedTo(stretch), ChronoUnit.FOREVER.getDuration());
+            verdict.checkedByKind.forEach((kind, count) -> checked.merge(kind, count, Long::sum));
+            wrong.addAll(verdict.wrong);
+        }
+        return new Verdict(all.size(), checked, wrong);
     }
 
     public Verdict withWrong(List<String> more) {

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -48,6 +50,13 @@ final class Versions {
         private Domain(String name) {
             this.name = name;
         }
+
+        private Domain with(Predicate<Version> keptOrders, Predicate<Version> keptSuppliers) {
+            var copy = new Domain(name);
+            orders.stream().filter(keptOrders).forEach(order -> copy.orders.add(order.under(copy)));
+            suppliers.stream().filter(keptSuppliers).forEach(supplier -> copy.suppliers.add(supplier.under(copy)));
+            return copy;
+        }
     }
 
     record Order(
@@ -60,7 +69,11 @@ final class Versions {
             String status,
             long cents,
             long created)
-            implements Version {}
+            implements Version {
+        Order under(Domain other) {
+            return new Order(shard, first, last, id, other, buyer, status, cents, created);
+        }
+    }
 
     record Supplier(
             int shard,
@@ -72,7 +85,11 @@ final class Versions {
             double rating,
             String category,
             boolean verified)
-            implements Version {}
+            implements Version {
+        Supplier under(Domain other) {
+            return new Supplier(shard, first, last, id, other, name, rating, category, verified);
+        }
+    }
 
     /** Only of the buyers that were asked for. */
     final Groups<Long, Order> ordersByBuyer = new Groups<>();
@@ -93,6 +110,13 @@ final class Versions {
             append(groups.computeIfAbsent(key, _ -> new ArrayList<>()), value);
         }
 
+        private void fillFrom(Groups<K, V> all, Predicate<? super V> kept, UnaryOperator<V> copy) {
+            all.groups.entrySet().parallelStream()
+                    .forEach(group -> groups.put(
+                            group.getKey(),
+                            group.getValue().stream().filter(kept).map(copy).toList()));
+        }
+
         List<V> get(K key) {
             return groups.getOrDefault(key, List.of());
         }
@@ -107,6 +131,22 @@ final class Versions {
         this.buyers = buyers;
         forEachVersion(Table.SUPPLIERS, logs, this::addSupplier);
         forEachVersion(Table.ORDERS, logs, this::addOrder);
+    }
+
+    /** A copy with only some of the versions, in which those of one domain lie together in memory. */
+    Versions(Versions all, Predicate<Version> keptOrders, Predicate<Version> keptSuppliers) {
+        parts = all.parts;
+        part = all.part;
+        buyers = all.buyers;
+        all.domains.values().parallelStream()
+                .forEach(domain -> domains.put(domain.name, domain.with(keptOrders, keptSuppliers)));
+        UnaryOperator<Domain> copyOf =
+                domain -> domain.name == null ? domain.with(keptOrders, keptSuppliers) : domains.get(domain.name);
+        UnaryOperator<Supplier> moved = supplier -> supplier.under(copyOf.apply(supplier.domain()));
+        ordersByBuyer.fillFrom(all.ordersByBuyer, keptOrders, order -> order.under(copyOf.apply(order.domain())));
+        suppliersByCountry.fillFrom(all.suppliersByCountry, keptSuppliers, moved);
+        suppliersByCategory.fillFrom(all.suppliersByCategory, keptSuppliers, moved);
+        suppliersByWord.fillFrom(all.suppliersByWord, keptSuppliers, moved);
     }
 
     private void forEachVersion(Table table, Path logs, Consumer<Valid> visitor) throws IOException {

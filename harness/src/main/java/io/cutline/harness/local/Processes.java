@@ -47,6 +47,16 @@ public final class Processes {
                         String.valueOf(ProcessHandle.current().pid()));
     }
 
+    /** The cores that this process may use, as {@link #pinSelf} takes them. Only on Linux. */
+    public static String ownCores() throws IOException {
+        String field = "Cpus_allowed_list:";
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith(field))
+                .map(line -> line.substring(field.length()).strip())
+                .findFirst()
+                .orElseThrow();
+    }
+
     void run(String... command) {
         run(new ProcessBuilder(command));
     }

@@ -73,6 +73,19 @@ class LoopsTest {
     }
 
     @Test
+    void andSoItDoesOverOnlyTheVersionsThatAStretchOfAnswersCanSee() throws Exception {
+        var loops = new Loops(DATA, logs, Share.ALL, queries());
+        Answer first = BY_SQL.getFirst();
+        List<Answer> answers = new ArrayList<>(BY_SQL);
+        answers.add(new Answer(first.query(), first.seqNos(), BY_SQL.getLast().digest()));
+        for (int length : List.of(QueryKind.values().length, 20)) {
+            Verdict verdict = Verdict.inStretches(answers, loops, length);
+            assertThat(verdict.wrong()).as("seed %d", SEED).hasSize(1);
+            assertThat(verdict.checked()).isEqualTo(answers.size());
+        }
+    }
+
+    @Test
     void partsThatEachSeeOnlyTheirOwnWritesPassTheRightAnswersAndNoOthers(@TempDir Path copies) throws Exception {
         List<Path> folders = IntStream.range(0, PARTS)
                 .mapToObj(part -> copies.resolve("part" + part))
