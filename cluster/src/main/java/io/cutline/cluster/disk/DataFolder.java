@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * trash/             what is being deleted
  * </pre>
  */
-public final class DataFolder implements AutoCloseable {
+public final class DataFolder implements RosterDisk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     /** A log takes its room a megabyte at a time, and a shard's commit takes more. */
@@ -190,7 +190,7 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Whether the folder has a format that this build writes. Until then the older build that wrote it can still open it. */
+    @Override
     public boolean isStamped() {
         return format >= WireLevel.OLDEST;
     }
@@ -225,11 +225,12 @@ public final class DataFolder implements AutoCloseable {
         return root.resolve("state");
     }
 
-    /** Whether the node has been seen not to be a sole seed on a disk from before its cluster grew. */
+    @Override
     public boolean isVouchedFor() {
         return Files.exists(root.resolve("node.vouched"));
     }
 
+    @Override
     public void vouch() throws IOException {
         if (!isVouchedFor()) {
             Files.write(root.resolve("node.vouched"), new byte[0]);
@@ -237,11 +238,12 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Empty until the node has heard of a cluster. */
+    @Override
     public Optional<Roster> readRoster() throws IOException {
         return identity().flatMap(Identity::roster);
     }
 
+    @Override
     public void writeRoster(Roster roster) throws IOException {
         write(Optional.of(roster), level.inForce());
     }

@@ -3,7 +3,6 @@ package io.cutline.net.transport;
 import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
-import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.WireLevel;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -41,7 +40,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The transport of a real node. It listens from the moment that it is made. */
-public final class NettyTransport implements Transport, AutoCloseable {
+public final class NettyTransport implements AddressedTransport, AutoCloseable {
     public static final int WIRE_VERSION = Frame.WIRE_VERSION;
 
     /** How every build begins to say that it refuses a caller of another version. */
@@ -129,16 +128,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
+    @Override
     public WireLevel level() {
         return services.level();
     }
 
-    /** Notes that a node is at {@code host:port}. */
+    @Override
     public void learn(String node, String address) {
         addresses.put(node, address);
     }
 
-    /** As {@link #learn}, for hearsay, which must not replace what is known. */
+    @Override
     public void learnIfUnknown(String node, String address) {
         addresses.putIfAbsent(node, address);
     }
@@ -153,12 +153,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
         closures = listener;
     }
 
-    /** From now on, nodes that have joined any other cluster are refused, and refuse this one. */
+    @Override
     public void joinCluster(UUID cluster) {
         services.joinCluster(cluster);
     }
 
-    /** From now on, calls by name pass only between this node and those in the same history of the cluster's metadata. */
+    @Override
     public void joinHistory(long history) {
         services.joinHistory(history);
     }
@@ -191,7 +191,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 node, reply -> send(new Route(Optional.of(node), address, rpc.lane()), rpc, request, timeout, reply));
     }
 
-    /** As {@link #call}, to whichever node is at {@code host:port}, of whichever cluster. */
+    @Override
     public <Q, R> CompletableFuture<R> callAddress(String address, Rpc<Q, R> rpc, Q request, Duration timeout) {
         return guarded(
                 address, reply -> send(new Route(Optional.empty(), address, rpc.lane()), rpc, request, timeout, reply));
