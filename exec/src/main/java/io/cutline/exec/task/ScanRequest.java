@@ -37,20 +37,6 @@ public record ScanRequest(
     /** A page is at most this share of what its query may hold. */
     public static final int PAGES_PER_QUERY = 128;
 
-    /** For a scan that fetches no numbers. */
-    public ScanRequest(
-            UUID scan,
-            Optional<Packed> fragment,
-            List<ShardCursor> cursors,
-            boolean ordered,
-            long timeoutMillis,
-            int pageShare,
-            Priority priority,
-            boolean mayDecline,
-            Optional<Limit> memoryLimit) {
-        this(scan, fragment, cursors, ordered, timeoutMillis, pageShare, priority, mayDecline, memoryLimit, List.of());
-    }
-
     /** The size of those of its parts that are large. */
     long largeBytes() {
         return fragment.filter(Packed::isLarge).map(Packed::size).orElse(0);

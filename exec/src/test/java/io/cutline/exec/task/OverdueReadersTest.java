@@ -87,7 +87,8 @@ class OverdueReadersTest {
                 1,
                 Priority.NORMAL,
                 false,
-                Optional.empty());
+                Optional.empty(),
+                List.of());
         try (ThreadScheduler scheduler = new ThreadScheduler("test");
                 Worker worker = new Worker(
                         (_, _, _) -> Optional.of(shard),

@@ -129,7 +129,8 @@ class PagingTest {
                 1,
                 Priority.NORMAL,
                 false,
-                Optional.empty());
+                Optional.empty(),
+                List.of());
         try (Readers readers = Readers.open((_, _, shard) -> Optional.of(shards.get(shard)), TARGET, cursors)) {
             return CompletableFuture.supplyAsync(
                             () -> new ScanTask(request, fragment, cpu, PAGE_BYTES, () -> false)

@@ -32,7 +32,8 @@ class QueuedScansTest {
                 1,
                 Priority.HEAVY,
                 false,
-                Optional.empty());
+                Optional.empty(),
+                List.of());
         try (ThreadScheduler scheduler = new ThreadScheduler("test");
                 Worker worker = new Worker(
                         (_, _, _) -> Optional.empty(),

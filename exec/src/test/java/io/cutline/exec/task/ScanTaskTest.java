@@ -96,7 +96,8 @@ class ScanTaskTest {
                 1,
                 Priority.NORMAL,
                 mayDecline,
-                Optional.empty());
+                Optional.empty(),
+                List.of());
         try (ShardStore store = new LuceneShardStore(System::nanoTime);
                 Shard shard = store.open(folder, new ShardStore.Settings(TARGET.index(), 0, 0, 1), _ -> {});
                 Readers readers = Readers.open((_, _, _) -> Optional.of(shard), TARGET, START);

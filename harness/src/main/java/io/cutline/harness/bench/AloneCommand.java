@@ -20,7 +20,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -78,7 +77,7 @@ final class AloneCommand implements Callable<Integer> {
                 var load = new QueryLoad(router, new QueryLoad.Settings(connections, false, false))) {
             load.runClosed(
                     new Schedule(Duration.ZERO, Duration.ofSeconds(seconds)),
-                    () -> mix.draw(ThreadLocalRandom.current()),
+                    mix,
                     new QueryLoad.Listener(joins::add, answers::add));
         }
         double[] after = cpuSeconds(nodes);

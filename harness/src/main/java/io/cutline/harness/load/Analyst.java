@@ -3,7 +3,6 @@ package io.cutline.harness.load;
 import io.cutline.harness.history.Answer;
 import io.cutline.harness.history.Digest;
 import io.cutline.harness.workload.Query;
-import io.cutline.harness.workload.QueryKind;
 import io.cutline.tools.client.Cut;
 import io.cutline.tools.client.Router;
 import java.sql.Connection;
@@ -66,14 +65,14 @@ final class Analyst {
     }
 
     /** After a failure, {@link #isConnected} tells whether the node refused the query or went away. */
-    Reply ask(Query query, Schedule clock) throws SQLException {
+    Reply ask(Query query, boolean inPortions, Schedule clock) throws SQLException {
         if (!isConnected() || !router.isUp(node)) {
             connect();
         }
         Connection used = connection;
         try {
             // The driver fetches rows in portions only inside a transaction.
-            used.setAutoCommit(query.kind() != QueryKind.EXPORT);
+            used.setAutoCommit(!inPortions);
             Digest digest = execute(used, query);
             long done = clock.now();
             Cut cut = Cut.last(used);

@@ -15,9 +15,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -39,7 +39,12 @@ public final class QueryLoad implements AutoCloseable {
     /** Both are called from many threads. */
     public record Listener(Consumer<Sample.Join> samples, Consumer<Answer> answers) {}
 
-    private record Arrival(Query query, long planned) {}
+    private record Arrival(Query query, boolean hasManyRows, long planned) {
+        static Arrival draw(QueryMix mix, RandomGenerator random, long planned) {
+            Query query = mix.draw(random);
+            return new Arrival(query, mix.hasManyRows(query), planned);
+        }
+    }
 
     public QueryLoad(Router router, Settings settings) {
         analysts = IntStream.range(0, settings.connections())
@@ -64,7 +69,7 @@ public final class QueryLoad implements AutoCloseable {
         CompletableFuture<Void> served = Threads.start(() -> Threads.runAll(analysts.stream()
                 .<Runnable>map(analyst -> () -> run.serve(analyst))
                 .toList()));
-        schedule.poisson(perSecond, random, planned -> run.offer(new Arrival(mix.draw(random), planned)));
+        schedule.poisson(perSecond, random, planned -> run.offer(Arrival.draw(mix, random, planned)));
         run.ended = true;
         served.copy()
                 .completeOnTimeout(null, GRACE.toSeconds(), TimeUnit.SECONDS)
@@ -77,12 +82,14 @@ public final class QueryLoad implements AutoCloseable {
     }
 
     /** A closed loop instead: each connection sends a query, and the next when that is answered, until the schedule ends. */
-    public void runClosed(Schedule schedule, Supplier<Query> queries, Listener listener) {
+    public void runClosed(Schedule schedule, QueryMix mix, Listener listener) {
         var run = new Run(schedule, listener);
         Threads.runAll(analysts.stream()
                 .<Runnable>map(analyst -> () -> {
                     do {
-                        listener.samples().accept(run.ask(analyst, new Arrival(queries.get(), schedule.now())));
+                        listener.samples()
+                                .accept(run.ask(
+                                        analyst, Arrival.draw(mix, ThreadLocalRandom.current(), schedule.now())));
                     } while (schedule.now() < schedule.end());
                 })
                 .toList());
@@ -140,7 +147,7 @@ public final class QueryLoad implements AutoCloseable {
             while (true) {
                 boolean resent = lostNode != Sample.UNSENT;
                 try {
-                    Analyst.Reply reply = analyst.ask(arrival.query(), schedule);
+                    Analyst.Reply reply = analyst.ask(arrival.query(), arrival.hasManyRows(), schedule);
                     listener.answers().accept(reply.answer());
                     var timing = new Sample.Timing(
                             resent ? lostNode : analyst.node(), arrival.planned(), sent, reply.done());

@@ -13,6 +13,9 @@ public final class QueryMix {
     private static final Weighted COUNTRY = Weighted.zipf(Terms.COUNTRIES.size(), 1);
     private static final Weighted CATEGORY = Weighted.zipf(Terms.CATEGORIES.size(), 1);
 
+    /** Any other has under 100,000 orders a year. */
+    private static final int COMMON_BUYERS = 200;
+
     private final Dataset data;
     private final List<QueryKind> kinds;
     private final Weighted shares;
@@ -60,6 +63,14 @@ public final class QueryMix {
                 QueryKind.THREEWAY, profile.tables().contains(Table.BUYERS) ? 5.0 : 0,
                 QueryKind.IDLE, 1.9,
                 QueryKind.EXPORT, profile.isFull() ? 0 : 0.1);
+    }
+
+    /** Whether its rows are too many for a client to hold at once. On {@code full}, the commonest buyer has millions. */
+    public boolean hasManyRows(Query query) {
+        return query.kind() == QueryKind.EXPORT
+                || (query.kind() == QueryKind.BUYER
+                        && data.profile().isFull()
+                        && (long) query.parameters().getFirst() < COMMON_BUYERS);
     }
 
     public Query draw(RandomGenerator random) {

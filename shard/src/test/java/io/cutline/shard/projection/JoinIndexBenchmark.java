@@ -1,6 +1,11 @@
 package io.cutline.shard.projection;
 
 import static io.cutline.shard.projection.MadeUpData.NONE;
+import static io.cutline.shard.projection.MadeUpDigests.digestOf;
+import static io.cutline.shard.projection.MadeUpDigests.total;
+import static io.cutline.shard.projection.Timed.cpuSeconds;
+import static io.cutline.shard.projection.Timed.print;
+import static io.cutline.shard.projection.Timed.timed;
 
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
@@ -13,9 +18,7 @@ import io.cutline.core.memory.MemoryUse;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
-import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
-import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Morsels;
@@ -27,7 +30,6 @@ import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Renumbering;
 import io.cutline.shard.numbering.Spelling;
 import io.cutline.shard.part.LiveShard;
-import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.projection.MadeUpJoins.Kind;
 import io.cutline.shard.projection.MadeUpJoins.Query;
 import io.cutline.shard.scan.IndexedJoins;
@@ -41,11 +43,7 @@ import io.cutline.shard.slab.RowName;
 import io.cutline.shard.slab.Slabs;
 import io.cutline.shard.slab.Stored;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,11 +53,9 @@ import java.util.DoubleSummaryStatistics;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -67,7 +63,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -75,7 +70,6 @@ import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 import org.apache.lucene.util.LongHeap;
 
@@ -94,43 +88,13 @@ final class JoinIndexBenchmark {
     private static final int SHARDS = 34;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-    /** It has no rows of its own, and only says how far it has been written. */
-    private static final class HollowShard implements InvocationHandler {
-        private final ShardStore.Settings settings;
-        private final LiveShard live = (LiveShard)
-                Proxy.newProxyInstance(LiveShard.class.getClassLoader(), new Class<?>[] {LiveShard.class}, this);
-        private final AtomicLong seqNo = new AtomicLong(MadeUpData.ORDERS / SHARDS);
-
-        HollowShard(int number) {
-            settings = new ShardStore.Settings(INDEX, number, number, Integer.MAX_VALUE);
-        }
-
-        @Override
-        @SuppressWarnings("ReferenceEquality")
-        public Object invoke(Object proxy, Method method, Object[] arguments) {
-            return switch (method.getName()) {
-                case "settings" -> settings;
-                case "maxSeqNo", "count" -> seqNo.get();
-                case "floorSeqNo" -> 0L;
-                case "openReader" -> new Shard.Opened.Ready(reader((long) arguments[0]));
-                case "isClosed" -> false;
-                case "hashCode" -> settings.shard();
-                case "equals" -> proxy == arguments[0];
-                default -> null;
-            };
-        }
-
-        ShardReader reader(long at) {
-            return new PartsReader(live, at, List.of(), () -> {});
-        }
-    }
-
     private record Request(Query query, List<IndexJoin> joins, long digest) {}
 
     private record Written(long name, int status) {}
 
-    private final List<HollowShard> shards =
-            IntStream.range(0, SHARDS).mapToObj(HollowShard::new).toList();
+    private final List<HollowShard> shards = IntStream.range(0, SHARDS)
+            .mapToObj(number -> new HollowShard(INDEX, number, MadeUpData.ORDERS / SHARDS))
+            .toList();
     private final List<LiveShard> live =
             shards.stream().map(shard -> shard.live).toList();
     private final MadeUpOrigin suppliers =
@@ -401,41 +365,6 @@ final class JoinIndexBenchmark {
         }
     }
 
-    /** Of 64 places. Their sum is found bit by bit. */
-    private static long digestOf(int word, long places) {
-        long sum = (long) Long.SIZE * word * Long.bitCount(places);
-        for (int bit = 0; bit < 6; bit++) {
-            sum += (long) Long.bitCount(places & ~Long.divideUnsigned(-1, (1L << (1 << bit)) + 1)) << bit;
-        }
-        return (2 * sum + Long.bitCount(places)) * MadeUpJoins.digest(0, 0);
-    }
-
-    private static long total(Morsels morsels, int morsel, Queue<Totaller> idle) {
-        Totaller totaller = Optional.ofNullable(idle.poll())
-                .or(() -> morsels.totaller(new Totaller.Request(OptionalInt.of(0), List.of(1)), _ -> {}))
-                .orElseThrow();
-        Batch groups = totaller.total(morsel, Double.NEGATIVE_INFINITY).orElseThrow();
-        idle.add(totaller);
-        long[] tags = ((LongVector) groups.column(0)).values();
-        long[] counts = ((LongVector) groups.column(1)).values();
-        long[] sums = ((LongVector) groups.column(3)).values();
-        long digest = 0;
-        for (int row = 0; row < groups.rows(); row++) {
-            digest += MadeUpJoins.digest(tags[row], sums[row]) + (counts[row] - 1) * MadeUpJoins.digest(tags[row], 0);
-        }
-        return digest;
-    }
-
-    private static long digestOf(Batch batch) {
-        long[] tags = ((LongVector) batch.column(0)).values();
-        long[] amounts = ((LongVector) batch.column(1)).values();
-        long sum = 0;
-        for (int row = 0; row < batch.rows(); row++) {
-            sum += MadeUpJoins.digest(tags[row], amounts[row]);
-        }
-        return sum;
-    }
-
     /** Between two runs of a query come all the others, so the CPU's caches are cold for it. The first seconds are not counted. */
     private void measure(String what, List<Request> requests) {
         Map<Kind, DoubleSummaryStatistics> millis = new EnumMap<>(Kind.class);
@@ -576,26 +505,5 @@ final class JoinIndexBenchmark {
         } finally {
             IOUtils.rm(folder);
         }
-    }
-
-    private static <T> T timed(String what, IOSupplier<T> work) {
-        long start = System.nanoTime();
-        double cpuBefore = cpuSeconds();
-        try {
-            return work.get();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } finally {
-            print("%s: %.1f s, %.1f CPU-s", what, (System.nanoTime() - start) / 1e9, cpuSeconds() - cpuBefore);
-        }
-    }
-
-    private static double cpuSeconds() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
-    }
-
-    @SuppressWarnings("AnnotateFormatMethod")
-    private static void print(String format, Object... values) {
-        System.out.println(String.format(Locale.ROOT, format, values));
     }
 }
