@@ -30,6 +30,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,13 +63,7 @@ public final class Documents {
     /** Bulks that come to this node together go to a group's leader as one request, with one id. */
     private final Map<Destination, Batcher<Chunk, List<WriteResult>>> calls = new ConcurrentHashMap<>();
 
-    /** By the index's name. */
-    private final Map<String, WriteWindow> windows = new ConcurrentHashMap<>();
-
-    /** The same for real-time reads, only to tell which groups have stopped answering them. */
-    private final Map<String, WriteWindow> readWindows = new ConcurrentHashMap<>();
-
-    private final WaitingRoom waiting;
+    private final WriteDoor door;
 
     /** One that belongs to no node's pool. */
     public Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog) {
@@ -91,54 +86,29 @@ public final class Documents {
             Catalog catalog,
             Tree tree,
             ChildPool requests) {
-        waiting = new WaitingRoom(requests);
+        door = new WriteDoor(requests, scheduler::nanoTime);
         Relays relays =
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
         context = new LeaderCall.Context(relays, scheduler, catalog, new LeaderCache(relays, scheduler, health));
         scheduler.repeat(FORGET_EVERY, this::forgetUnused);
     }
 
-    /** Indices and groups come and go. A batcher or a window that is forgotten still sees its own writes to the end. */
+    /** Indices and groups come and go. A batcher that is forgotten still sees its own writes to the end. */
     private void forgetUnused() {
         calls.clear();
-        windows.values().removeIf(WriteWindow::isIdle);
-        readWindows.values().removeIf(WriteWindow::isIdle);
+        door.forgetIdle();
     }
 
     /** Throws OVERLOADED if writes to this index already wait too long. */
     public void requireRoom(String index) {
-        WriteWindow window = windows.get(index);
-        if (window == null) {
-            return;
-        }
-        if (!window.admits(waiting.isShortOfMemory()) || (window.fallsBehind() && !window.admitsBeside(backlog()))) {
-            throw tooFast(index);
+        if (!door.hasRoom(index)) {
+            throw WriteDoor.tooFast(index);
         }
     }
 
     /** The index that takes the writes to a name or an alias, as far as this node knows. Never waits or fails. */
     public String likelyTarget(String name) {
         return context.catalog().state().writeIndexOf(name).map(IndexInfo::name).orElse(name);
-    }
-
-    private WriteWindow.Backlog backlog() {
-        return windows.values().stream()
-                .map(WriteWindow::backlog)
-                .reduce(WriteWindow.Backlog.NONE, WriteWindow.Backlog::plus);
-    }
-
-    private WriteWindow windowOf(IndexInfo index, Map<String, WriteWindow> among) {
-        return among.computeIfAbsent(index.name(), _ -> new WriteWindow(context.scheduler()::nanoTime));
-    }
-
-    private static CutlineException tooManyWait() {
-        return ErrorCode.OVERLOADED.error(
-                "its shard does not answer, and too many requests wait already; try again later");
-    }
-
-    private static CutlineException tooFast(String index) {
-        return ErrorCode.OVERLOADED.error(
-                "writes to [", index, "] arrive faster than they can be saved; nothing was applied, try again shortly");
     }
 
     /** The open index of this name or alias. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */
@@ -191,24 +161,21 @@ public final class Documents {
     public CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, double share) {
         WriteResult[] results = new WriteResult[writes.size()];
         Map<UUID, List<Routed>> byGroup = new HashMap<>();
+        long bytes = 0;
         for (int i = 0; i < writes.size(); i++) {
-            int shard = index.shardOf(writes.get(i).id());
-            byGroup.computeIfAbsent(index.groupOf(shard).id(), _ -> new ArrayList<>())
-                    .add(new Routed(i, shard, writes.get(i)));
+            Routed routed = new Routed(i, index.shardOf(writes.get(i).id()), writes.get(i));
+            bytes += WriteEntry.sizeOf(routed.write());
+            byGroup.computeIfAbsent(index.groupOf(routed.shard()).id(), _ -> new ArrayList<>())
+                    .add(routed);
         }
-        WriteWindow window = windowOf(index, windows);
-        long bytes = writes.stream().mapToLong(WriteEntry::sizeOf).sum();
-        if (window.isSmallAndLate(bytes, byGroup.keySet()) && !window.admitsSmallBeside(backlog())) {
-            return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), failed(tooFast(index.name()))));
+        Optional<WriteDoor.Visit> visit = door.enterToWrite(index.name(), byGroup.keySet(), bytes, share);
+        if (visit.isEmpty()) {
+            WriteResult refused = failed(WriteDoor.tooFast(index.name()));
+            return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), refused));
         }
-        window.bulkBegan(bytes, share);
-        waiting.enter();
-        Bulk bulk = new Bulk(index, window, results);
+        Bulk bulk = new Bulk(index, visit.get(), results);
         return forEachGroup(index, group -> send(bulk, group, byGroup.getOrDefault(group.id(), List.of())))
-                .whenComplete((_, _) -> {
-                    window.bulkEnded(bytes, share);
-                    waiting.leave();
-                })
+                .whenComplete((_, _) -> bulk.visit().leave())
                 .thenApply(_ -> Arrays.asList(results));
     }
 
@@ -217,7 +184,7 @@ public final class Documents {
         return new WriteResult.Failed(coded.code(), coded.getMessage());
     }
 
-    private record Bulk(IndexInfo index, WriteWindow window, WriteResult[] results) {}
+    private record Bulk(IndexInfo index, WriteDoor.Visit visit, WriteResult[] results) {}
 
     private record Routed(int position, int shard, Write write) {}
 
@@ -225,10 +192,10 @@ public final class Documents {
     private record Chunk(IndexInfo index, GroupInfo group, List<Routed> writes) {}
 
     private CompletableFuture<Void> send(Bulk bulk, GroupInfo group, List<Routed> writes) {
-        if (writes.isEmpty() || !waiting.isClosedTo(bulk.window(), group.id())) {
+        if (writes.isEmpty() || bulk.visit().mayWaitFor(group.id())) {
             return sendFrom(0, bulk, group, writes);
         }
-        WriteResult refused = failed(tooManyWait());
+        WriteResult refused = failed(WriteDoor.tooManyWait());
         writes.forEach(routed -> bulk.results()[routed.position()] = refused);
         return CompletableFuture.completedFuture(null);
     }
@@ -246,7 +213,7 @@ public final class Documents {
         List<Routed> chunk = writes.subList(start, end);
         IndexInfo index = bulk.index();
         WriteResult[] results = bulk.results();
-        WriteWindow.Sent sent = bulk.window().send(group.id(), bytes);
+        WriteWindow.Sent sent = bulk.visit().send(group.id(), bytes);
         return calls.computeIfAbsent(
                         new Destination(group.id(), index.epoch(), group.shardCount()),
                         _ -> new Batcher<>(context.scheduler(), MOST_WAIT_FOR_CALL, this::sendTogether))
@@ -357,17 +324,14 @@ public final class Documents {
      */
     public CompletableFuture<Lookup> get(IndexInfo index, String id, IntConsumer makeRoom) {
         UUID group = index.groupOf(index.shardOf(id)).id();
-        WriteWindow window = windowOf(index, readWindows);
-        if (waiting.isClosedTo(window, group)) {
-            return CompletableFuture.failedFuture(tooManyWait());
+        Optional<WriteDoor.Visit> visit = door.enterToRead(index.name(), group);
+        if (visit.isEmpty()) {
+            return CompletableFuture.failedFuture(WriteDoor.tooManyWait());
         }
-        window.bulkBegan(0, 1);
-        waiting.enter();
-        WriteWindow.Sent sent = window.send(group, 0);
+        WriteWindow.Sent sent = visit.get().send(group, 0);
         return get(index, id, 0, makeRoom).whenComplete((_, failure) -> {
             sent.ended(failure == null);
-            window.bulkEnded(0, 1);
-            waiting.leave();
+            visit.get().leave();
         });
     }
 
