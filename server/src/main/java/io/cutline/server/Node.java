@@ -76,7 +76,7 @@ public final class Node implements AutoCloseable {
     private final ThreadScheduler cutThread = new ThreadScheduler("cuts", BootClock::nanoTime);
     private final ThreadScheduler queryThread = new ThreadScheduler("queries");
     private final ThreadScheduler namingThread = new ThreadScheduler("named cuts");
-    private final Ports ports = new Ports();
+    private final Ports ports;
     private final NodeConfig config;
     private final ClusterNode cluster;
     private final CutService cuts;
@@ -94,6 +94,7 @@ public final class Node implements AutoCloseable {
                 ? AuditLog.OFF
                 : AuditLog.in(config.data().resolve("audit"), config.name(), NodeSetting.AUDIT_FILE_SIZE.value());
         cluster = ClusterNode.start(config, CutService::floorsIn, meters);
+        ports = new Ports(cluster.memory().child(MemoryUse.CONNECTIONS));
         cuts = new CutService(
                 cluster.detours(),
                 cutThread,

@@ -231,9 +231,8 @@ public final class ChildPool {
         return Math.max(guaranteedBytes, usedBytes());
     }
 
-    /** Logs keep what they have however idle they are, so their budget is part of the heap's slack. */
     private boolean competesWith(ChildPool other) {
-        return other.use != use && other.use != MemoryUse.LOGS && other.use.isOnHeap() == use.isOnHeap();
+        return other.use != use && !other.use.liesInSlack() && other.use.isOnHeap() == use.isOnHeap();
     }
 
     private boolean yieldsTo(ChildPool other) {

@@ -47,7 +47,7 @@ public final class MemoryPool {
             case PLANS -> new Share(percent, 4 * percent);
             case COLUMNS -> new Share(8 * percent, heap);
             case MEMTABLES -> new Share(12 * percent, 24 * percent);
-            case WIDE_DOCUMENTS, LOGS, SHORT_REQUESTS, SEGMENTS -> new Share(0, heap);
+            case WIDE_DOCUMENTS, LOGS, CONNECTIONS, SHORT_REQUESTS, SEGMENTS -> new Share(0, heap);
             case FIELDS -> new Share(0, 25 * percent);
             case QUERIES -> new Share(6 * percent, settings.get(NodeSetting.NODE_QUERY_MEMORY));
             case SQL_REQUESTS -> new Share(percent, 9 * percent / 2);

@@ -14,6 +14,8 @@ public enum MemoryUse {
     WIDE_DOCUMENTS,
     /** The newest entries of the Raft logs, and their results. Each has a fixed budget. */
     LOGS,
+    /** What clients' connections have read, and their threads have yet to take. It has fixed budgets. */
+    CONNECTIONS,
     /** Short messages of the PostgreSQL protocol. They have a fixed budget, so that they get in when the pool is full. */
     SHORT_REQUESTS,
     /** What Lucene knows of the fields of wide segments. At its limit, new ones are written without columns. */
@@ -32,6 +34,11 @@ public enum MemoryUse {
     OFF_HEAP_COLUMNS,
     /** In native memory. */
     PROJECTIONS;
+
+    /** Logs keep what they have however idle they are, and a stranger's connection must take nothing from a user. */
+    boolean liesInSlack() {
+        return this == LOGS || this == CONNECTIONS;
+    }
 
     boolean isOnHeap() {
         return compareTo(OFF_HEAP_COLUMNS) < 0;

@@ -1,5 +1,8 @@
 package io.cutline.server.net;
 
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.net.transport.OpenFiles;
 import io.cutline.net.transport.Strangers;
 import io.netty.channel.Channel;
@@ -30,13 +33,17 @@ record Door(
         private final Semaphore files;
 
         Maker() {
-            this(Runtime.getRuntime().maxMemory(), OpenFiles.LIMIT);
+            this(MemoryPool.alone(MemoryUse.CONNECTIONS, Long.MAX_VALUE));
         }
 
-        Maker(long heapBytes, long openFiles) {
-            ofStrangers = new Inboxes(heapBytes / 16);
-            ofUsers = new Inboxes(heapBytes / 4);
-            ofCodecs = new Inboxes(heapBytes / 16);
+        Maker(ChildPool pool) {
+            this(pool, Runtime.getRuntime().maxMemory(), OpenFiles.LIMIT);
+        }
+
+        Maker(ChildPool pool, long heapBytes, long openFiles) {
+            ofStrangers = new Inboxes(pool.part(heapBytes / 16));
+            ofUsers = new Inboxes(pool.part(heapBytes / 4));
+            ofCodecs = new Inboxes(pool.part(heapBytes / 16));
             files = new Semaphore(Math.clamp(openFiles / 2, 1, Integer.MAX_VALUE));
         }
 

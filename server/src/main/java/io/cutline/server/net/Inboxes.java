@@ -1,5 +1,6 @@
 package io.cutline.server.net;
 
+import io.cutline.core.memory.ChildPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufHolder;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -21,15 +22,13 @@ public final class Inboxes {
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
     private static final long HEADER_OVERHEAD_BYTES = 128;
 
-    private final long limitBytes;
+    private final ChildPool budget;
 
     /** Only those that hold something. */
     private final Map<Client, Long> held = new HashMap<>();
 
-    private long totalBytes;
-
-    Inboxes(long limitBytes) {
-        this.limitBytes = limitBytes;
+    Inboxes(ChildPool budget) {
+        this.budget = budget;
     }
 
     /** About what a message takes in memory. */
@@ -61,13 +60,13 @@ public final class Inboxes {
     /** Adds to what a client holds, or takes from it, and says whether it may read more. */
     synchronized boolean charge(Client client, long bytes) {
         long now = held.getOrDefault(client, 0L) + bytes;
-        totalBytes += bytes;
+        budget.record(bytes);
         if (now == 0) {
             held.remove(client);
             return true;
         }
         held.put(client, now);
-        return now <= READ_AHEAD_BYTES && totalBytes <= limitBytes / 4;
+        return now <= READ_AHEAD_BYTES && budget.usedBytes() <= budget.limitBytes() / 4;
     }
 
     /** Takes away all that a client holds, and says how much that was. */
@@ -79,7 +78,7 @@ public final class Inboxes {
 
     /** The client to drop, while the total is over the limit. */
     synchronized Optional<Client> excess() {
-        return totalBytes <= limitBytes
+        return budget.usedBytes() <= budget.limitBytes()
                 ? Optional.empty()
                 : Optional.of(Collections.max(held.entrySet(), Map.Entry.comparingByValue())
                         .getKey());

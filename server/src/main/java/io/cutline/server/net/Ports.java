@@ -1,5 +1,6 @@
 package io.cutline.server.net;
 
+import io.cutline.core.memory.ChildPool;
 import io.cutline.net.transport.Strangers;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -67,8 +68,13 @@ public final class Ports implements AutoCloseable {
     private final Door.Maker doors;
     private final LongSupplier nanoTime;
 
+    /** Those that belong to no node's pool. */
     public Ports() {
         this(new Door.Maker());
+    }
+
+    public Ports(ChildPool connections) {
+        this(new Door.Maker(connections));
     }
 
     Ports(Door.Maker doors) {

@@ -3,6 +3,9 @@ package io.cutline.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.net.transport.Strangers;
 import io.cutline.server.http.Authenticator;
 import io.cutline.server.http.HttpProtocol;
@@ -33,7 +36,8 @@ class DoorTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final int FILES = 8;
 
-    private final Ports ports = new Ports(new Door.Maker(16 << 20, FILES));
+    private final ChildPool pool = MemoryPool.alone(MemoryUse.CONNECTIONS, Long.MAX_VALUE);
+    private final Ports ports = new Ports(new Door.Maker(pool, 16 << 20, FILES));
     private final List<Socket> sockets = new ArrayList<>();
     private final Queue<Client> served = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> over = new CompletableFuture<>();
@@ -100,6 +104,15 @@ class DoorTest {
         await().atMost(PATIENCE).until(() -> served.size() == 101 && present() <= 44);
         assertThat(present()).isGreaterThan(30);
         assertThat(isPresent(served.element())).isTrue();
+    }
+
+    @Test
+    void whatHasBeenReadCountsInThePoolUntilItsConnectionEnds() throws IOException {
+        connect(listen(false, _ -> over.join())).getOutputStream().write(new byte[10_000]);
+        await().atMost(PATIENCE).until(() -> pool.usedBytes() >= 10_000);
+
+        over.complete(null);
+        await().atMost(PATIENCE).until(() -> pool.usedBytes() == 0);
     }
 
     private void echoAfterLogin(Client client) {
