@@ -11,6 +11,7 @@ import os
 import pickle
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 from typing import Any
@@ -94,6 +95,18 @@ class Steps(Faults):
         self.start(n, PRODUCT)
 
     @single
+    def cut_short(self, _: int, n: int) -> None:
+        """Loses power while it stamps its folder, which the others have done."""
+        self.now["victims"] = [n]
+        self.lab.disk[n].set(10**9)
+        ending = threading.Timer(3, self.lab.power_off, [n])
+        ending.start()
+        self.cannot_finish(self.lab.others(n)[0], 503, f"n{n}")
+        ending.join()
+        self.lab.heal()
+        self.start(n, PRODUCT)
+
+    @single
     def finish(self, _: int, n: int) -> None:
         self.now["victims"] = []
         reply = self.lab.call(n, "POST", "/_cluster/_finish_upgrade")
@@ -144,7 +157,8 @@ def main() -> None:
     time.sleep(17)
     steps = Steps(lab, clients, args.seed, 8)
     rest = [f"forward:{n}" for n in range(2, args.nodes)]
-    for step in ["forward:0", "stumble:1", "away:0", *rest, "away:2", "back:0", "stumble:0", "finish:1", "too-late:2"]:
+    ending = ["away:2", "back:0", "stumble:0", "cut-short:2", "finish:1", "too-late:2"]
+    for step in ["forward:0", "stumble:1", "away:0", *rest, *ending]:
         if not steps.deal(step):
             break
         time.sleep(5)

@@ -8,7 +8,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.wire.WireLevel;
@@ -30,6 +32,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -209,6 +212,30 @@ class UpgradeTest {
         Node newcomer = new Node("b", NEWEST);
         await().atMost(PATIENCE).until(newcomer.discover(founder)::roster, Optional::isPresent);
         assertAt(OLDEST, founder, newcomer);
+    }
+
+    /** Without a roster it opens no replica, and so does not stamp the folder. */
+    @Test
+    void aNodeThatIsTooNewForItsSeedsWaitsUntilTheyHaveItsBuild() throws IOException {
+        Roster roster = Roster.of(state().join());
+        try (DataFolder earlier = DataFolder.open(root.resolve("a"), "a", new WireLevel(4, 4))) {
+            earlier.writeRoster(roster);
+        }
+        Node seed = new Node("b", NEWEST);
+        AtomicInteger refusals = new AtomicInteger();
+        seed.transport.serve(Rpc.of("discovery.greet", Rpc.Lane.CONTROL, Long.class, Long.class), (_, _) -> {
+            refusals.incrementAndGet();
+            throw ErrorCode.UNAVAILABLE.error("it speaks version 5 of the protocol, not 7");
+        });
+        Node ahead = new Node("a", NEWEST);
+        Discovery discovery = ahead.discover(seed);
+        await().atMost(PATIENCE).until(() -> refusals.get() > 2);
+        assertThat(discovery.roster()).isEmpty();
+        assertThat(ahead.format()).isEqualTo(4);
+
+        seed.folder.writeRoster(roster);
+        seed.discover(ahead);
+        await().atMost(PATIENCE).until(discovery::roster, Optional::isPresent);
     }
 
     /** A crash may have left only the first of the two files stamped. */
