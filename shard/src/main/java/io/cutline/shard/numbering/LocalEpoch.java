@@ -174,7 +174,7 @@ final class LocalEpoch {
     /** Lays out the columns that scans are likely to use. */
     private void warm(Numbering numbering, Optional<Numbering> previous) throws IOException {
         readNewest(numbering, reader -> {
-            previous.ifPresent(old -> numbering.columns().takeAfter(old.columns(), reader));
+            previous.ifPresent(old -> numbering.takeAfter(old, reader));
             epoch.order().forEach(column -> numbering.columns().get(column, reader));
         });
     }

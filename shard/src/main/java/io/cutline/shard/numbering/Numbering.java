@@ -220,17 +220,30 @@ final class Numbering {
             }
             return;
         }
-        if (known == null) {
-            known = slotsOf(
-                    part, IntStream.range(0, part.rowsThrough(epoch.seqNo())).toArray());
-            slotsByPart.put(part, known);
-        }
+        known = known == null ? listSlots(part) : known;
         // In a loop of its own, where the cache misses overlap.
         for (int i = 0; i < count; i++) {
             rows[i] = rows[i] < known.length ? known[rows[i]] : slotOfWrite(part.seqNo(rows[i]));
         }
         for (int i = 0; i < count; i++) {
             slots.add(required(rows[i]));
+        }
+    }
+
+    private int[] listSlots(Part part) {
+        int[] slots = slotsOf(
+                part, IntStream.range(0, part.rowsThrough(epoch.seqNo())).toArray());
+        slotsByPart.put(part, slots);
+        return slots;
+    }
+
+    /** Makes what scans have been using of another epoch, so that none of them has to. */
+    void takeAfter(Numbering older, NumberedReader reader) {
+        columns.takeAfter(older.columns, reader);
+        if (!room.isCrowded()) {
+            reader.reader().parts().stream()
+                    .filter(older.slotsByPart::containsKey)
+                    .forEach(this::listSlots);
         }
     }
 

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -60,11 +61,17 @@ public final class Learner {
 
     private static final int TICKS_UNTIL_FORGOTTEN = 120;
 
+    /** Under half of the time for which an epoch is announced before it is used. */
+    private static final int TICKS_TO_ASK = 4;
+
     /** One numbering. Only {@link #numbers} is for use outside the learner's lock. */
     private static final class Lesson {
         final LearntNumbers numbers;
         int wanted;
         long askedAtTick;
+
+        /** When to ask for an epoch that has only been announced. */
+        long dueAtTick = Long.MAX_VALUE;
 
         /** How often it could not be learnt from the epoch before. */
         int failedRenumberings;
@@ -146,9 +153,18 @@ public final class Learner {
                 lesson = want(extent.name(), extent.count());
             }
             learnt.add(lesson.numbers);
-            extent.next().ifPresent(next -> want(next, next.sorted()));
+            extent.next().ifPresent(this::expect);
         }
         return learnt;
+    }
+
+    /** Every worker hears of an epoch at once. Were they all to ask for a large one then, they would fill its replicas' links. */
+    private void expect(NumberingName next) {
+        boolean later = next.sorted() >= NUMBERS_AT_ONCE;
+        Lesson lesson = want(next, later ? 0 : next.sorted());
+        if (later && lesson.wanted == 0 && lesson.dueAtTick == Long.MAX_VALUE) {
+            lesson.dueAtTick = usedAtTick + ThreadLocalRandom.current().nextInt(1, TICKS_TO_ASK + 1);
+        }
     }
 
     /** Takes the keys that came with a set, if they follow on from what is known. */
@@ -447,6 +463,12 @@ public final class Learner {
     /** Forgets the epochs that are over, and says whether it is still worth keeping. */
     synchronized boolean maintain(boolean needed) {
         for (List<Lesson> lessons : byShard) {
+            for (Lesson lesson : lessons) {
+                if (lesson.dueAtTick <= workshop.tick()) {
+                    lesson.dueAtTick = Long.MAX_VALUE;
+                    want(lesson.numbers.name(), lesson.numbers.name().sorted());
+                }
+            }
             Lesson kept = current(lessons).orElse(null);
             lessons.removeIf(
                     lesson -> !lesson.equals(kept) && workshop.tick() - lesson.askedAtTick > TICKS_UNTIL_FORGOTTEN);

@@ -34,8 +34,16 @@ public final class Homes {
     private final int slotBits;
     private final AtomicReferenceArray<Slots> slots;
 
-    /** By id, plus one. */
+    /** By id, plus one. The sign is that which the home's slab had when it was written. */
     private volatile int[] homes = {};
+
+    /** By slab, 0 or the sign bit. It changes with each epoch. */
+    private final int[] signs;
+
+    /** Null unless some homes are still written as they were before the last change of epoch. */
+    private volatile Adopted adopted;
+
+    private record Adopted(int slab, int sign, Slots before, Relayout relayout) {}
 
     /** The ids that have, or have had, an alias. */
     private final BitSet aliased = new BitSet();
@@ -47,6 +55,7 @@ public final class Homes {
     public Homes(int shards, int unnumberedSlabs) {
         this.shards = shards;
         slots = new AtomicReferenceArray<>(shards + unnumberedSlabs);
+        signs = new int[slots.length()];
         slotBits = Integer.numberOfLeadingZeros(slots.length()) - 1;
         for (int slab = 0; slab < slots.length(); slab++) {
             slots.set(slab, new Slots(null, new int[0]));
@@ -106,8 +115,16 @@ public final class Homes {
 
     /** {@link #NONE} if the key has none, or is NULL. */
     int of(int id) {
+        // First, since it is cleared only once no home needs it.
+        Adopted last = adopted;
         int[] known = homes;
-        return id >= 0 && id < known.length ? known[id] - 1 : NONE;
+        int written = id >= 0 && id < known.length ? known[id] : 0;
+        int home = (written & Integer.MAX_VALUE) - 1;
+        if (last == null || home == NONE || slabOf(home) != last.slab || (written ^ last.sign) >= 0) {
+            return home;
+        }
+        int moved = last.relayout.slotFor(slotOf(home));
+        return moved == NONE ? NONE : home(last.slab, moved);
     }
 
     /** Makes room for so many ids at once. */
@@ -121,7 +138,7 @@ public final class Homes {
             known = ArrayUtil.grow(known, id + 1);
             homes = known;
         }
-        known[id] = home + 1;
+        known[id] = home == NONE ? 0 : (home + 1) | signs[slabOf(home)];
     }
 
     private void requireSlots(long count) {
@@ -204,18 +221,23 @@ public final class Homes {
             return false;
         }
         aliased.set(id);
-        if (slotOf(home) < slots(slabOf(home)).base()) {
+        if (isUnnumbered(home)) {
             claimed.set(slabOf(home));
         }
         return true;
+    }
+
+    private boolean isUnnumbered(int home) {
+        return slotOf(home) < slots(slabOf(home)).base();
     }
 
     /**
      * The slots that a slab is to have in another epoch.
      *
      * @param moves by old slot, the new one, or {@link #NONE} if its key is to lose its home
+     * @param undecided the numbers that are placed as aliases, and whose keys may have no home by then, or an unnumbered one
      */
-    record Relayout(Slots slots, int[] moves) {
+    record Relayout(Slots slots, int[] moves, int[] undecided) {
         int slotFor(int old) {
             return old < moves.length ? moves[old] : NONE;
         }
@@ -226,12 +248,16 @@ public final class Homes {
      * homes.
      */
     Relayout plan(LearntNumbers next, IntPredicate hasRows) {
+        rewriteAdopted(() -> {});
         int shard = next.name().shard();
         Slots old = slots(shard);
         int[] moves = new int[old.size()];
         Arrays.fill(moves, NONE);
-        for (int number = next.count() - 1; number >= 0; number--) {
-            int home = of(next.id(number));
+        int[] before = new int[next.count()];
+        // In a loop of its own, where the cache misses overlap.
+        Arrays.setAll(before, number -> of(next.id(number)));
+        for (int number = before.length - 1; number >= 0; number--) {
+            int home = before[number];
             if (home != NONE && slabOf(home) == shard && slotOf(home) < moves.length) {
                 moves[slotOf(home)] = number;
             }
@@ -240,28 +266,80 @@ public final class Homes {
                 .filter(slot -> moves[slot] == NONE && hasRows.test(slot))
                 .toArray();
         int[] unnumbered = new int[Long.SIZE * Math.ceilDiv(orphans.length, Long.SIZE)];
-        requireSlots((long) unnumbered.length + next.count());
+        requireSlots((long) unnumbered.length + before.length);
         Arrays.fill(unnumbered, KeyIds.NONE);
         Arrays.setAll(moves, slot -> moves[slot] == NONE ? NONE : unnumbered.length + moves[slot]);
         for (int i = 0; i < orphans.length; i++) {
             unnumbered[i] = old.id(orphans[i]);
             moves[orphans[i]] = i;
         }
-        return new Relayout(new Slots(next, unnumbered), moves);
+        Slots planned = new Slots(next, unnumbered);
+        IntStream.Builder undecided = IntStream.builder();
+        IntStream.Builder aliasedIds = IntStream.builder();
+        planned.place(before.length, number -> {
+            int home = before[number];
+            boolean elsewhere = home != NONE && slabOf(home) != shard;
+            int slot = elsewhere || home == NONE || slotOf(home) >= moves.length ? NONE : moves[slotOf(home)];
+            if (slot == planned.base() + number || next.id(number) == KeyIds.NONE) {
+                return false;
+            }
+            if (elsewhere ? isUnnumbered(home) : slot == NONE) {
+                undecided.add(number);
+            } else {
+                aliasedIds.add(next.id(number));
+            }
+            return true;
+        });
+        noteAliased(aliasedIds.build().toArray());
+        return new Relayout(planned, moves, undecided.build().toArray());
     }
 
-    synchronized void adopt(int shard, Relayout relayout) {
-        Slots old = slots(shard);
-        for (int slot = 0; slot < old.size(); slot++) {
-            int id = old.id(slot);
-            if (of(id) == home(shard, slot)) {
-                int moved = relayout.slotFor(slot);
-                set(id, moved == NONE ? NONE : home(shard, moved));
+    private void noteAliased(int[] ids) {
+        for (int from = 0; from < ids.length; from += LISTED_AT_ONCE) {
+            synchronized (this) {
+                Arrays.stream(ids, from, Math.min(ids.length, from + LISTED_AT_ONCE))
+                        .forEach(aliased::set);
             }
         }
-        slots.set(shard, relayout.slots());
-        claimed.set(shard, relayout.slots().base() > 0);
+    }
+
+    /** Every scan waits for this, so it costs only by what has changed since the plan. {@link #rewriteAdopted} should follow. */
+    synchronized void adopt(int shard, Relayout relayout) {
+        assert adopted == null;
+        Slots own = relayout.slots();
+        signs[shard] ^= Integer.MIN_VALUE;
+        adopted = new Adopted(shard, signs[shard], slots(shard), relayout);
+        slots.set(shard, own);
+        claimed.set(shard, own.base() > 0);
+        for (int number : relayout.undecided()) {
+            if (!isAlias(own.numbers.id(number), home(shard, own.base() + number))) {
+                own.promote(number);
+            }
+        }
         placeAll(shard);
+    }
+
+    /** Writes the homes that the last change of epoch moved, which changes none. Only for the thread that moves homes. */
+    void rewriteAdopted(Runnable checkpoint) {
+        Slots before = Optional.ofNullable(adopted).map(Adopted::before).orElse(null);
+        for (int from = 0; before != null && from < before.size(); from += LISTED_AT_ONCE) {
+            checkpoint.run();
+            rewrite(before, from, Math.min(before.size(), from + LISTED_AT_ONCE));
+        }
+        adopted = null;
+    }
+
+    private void rewrite(Slots before, int from, int to) {
+        // A monitor is unfair. The cache misses are taken outside it, so that whoever waits for it gets a turn.
+        int[] ids = IntStream.range(from, to)
+                .map(before::id)
+                .filter(id -> id != KeyIds.NONE && id < homes.length && homes[id] != 0)
+                .toArray();
+        synchronized (this) {
+            for (int id : ids) {
+                set(id, of(id));
+            }
+        }
     }
 
     synchronized boolean hasClaims() {
@@ -341,7 +419,7 @@ public final class Homes {
         Arrays.setAll(own, i -> of(ids[rows[i]]));
         for (int i = 0; i < rows.length; i++) {
             int home = own[i];
-            if (home != NONE && slotOf(home) >= slots(slabOf(home)).base()) {
+            if (home != NONE && !isUnnumbered(home)) {
                 long number = (long) slotOf(home) - slots(slabOf(home)).base();
                 byShard.get(slabOf(home)).add(number << Integer.SIZE | rows[i]);
             }

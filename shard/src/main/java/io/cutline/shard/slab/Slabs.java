@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -41,6 +43,8 @@ public final class Slabs implements AutoCloseable {
     private static final int MOST_ROWS_OF_MOVED_KEY = 256;
 
     private static final int SLOTS_AT_ONCE = 4096;
+    private static final long PAUSE_NANOS = 500_000;
+    private static final int MOST_PAUSES = 100;
 
     /** Keys stop moving until slabs have been merged, once their rows take one part in this many of the budget for columns. */
     private static final int MOVED_SHARE = 32;
@@ -52,6 +56,9 @@ public final class Slabs implements AutoCloseable {
 
     /** Held while homes move. A scan that has looked for homes meanwhile looks again. */
     private final StampedLock moving = new StampedLock();
+
+    /** How many scans are looking again. */
+    private final AtomicInteger retrying = new AtomicInteger();
 
     private volatile int round = 1;
     private volatile boolean closed;
@@ -193,20 +200,41 @@ public final class Slabs implements AutoCloseable {
 
     /** Finds the homes of some keys, and holds the slabs that have them. Empty if they have been freed. */
     public Optional<Held> hold(Function<Homes, Sought> search) {
-        while (!closed) {
-            long stamp = moving.tryOptimisticRead();
-            if (stamp == 0) {
-                moving.unlockRead(moving.readLock());
-                continue;
+        Optional<Held> held = closed ? Optional.empty() : tryHold(search);
+        if (held.isEmpty()) {
+            retrying.incrementAndGet();
+            try {
+                while (held.isEmpty() && !closed) {
+                    held = tryHold(search);
+                }
+            } finally {
+                retrying.decrementAndGet();
             }
-            Sought sought = search.apply(homes);
-            Held held = new Held(sought, new SlabView[count()]);
-            if (retainAll(sought, held.views()) && moving.validate(stamp) && !closed) {
-                return Optional.of(held);
-            }
-            held.close();
         }
+        return held;
+    }
+
+    private Optional<Held> tryHold(Function<Homes, Sought> search) {
+        long stamp = moving.tryOptimisticRead();
+        if (stamp == 0) {
+            moving.unlockRead(moving.readLock());
+            return Optional.empty();
+        }
+        Sought sought = search.apply(homes);
+        Held held = new Held(sought, new SlabView[count()]);
+        if (retainAll(sought, held.views()) && moving.validate(stamp) && !closed) {
+            return Optional.of(held);
+        }
+        held.close();
         return Optional.empty();
+    }
+
+    /** Keys move in hundreds of steps, and a scan that each of them sent back would last as long as they all do. */
+    private void awaitRetries(Runnable checkpoint) {
+        for (int pauses = 0; pauses < MOST_PAUSES && retrying.get() > 0; pauses++) {
+            checkpoint.run();
+            LockSupport.parkNanos(PAUSE_NANOS);
+        }
     }
 
     private boolean retainAll(Sought sought, SlabView[] views) {
@@ -279,6 +307,7 @@ public final class Slabs implements AutoCloseable {
     public void renumber(LearntNumbers next, Rewrite rewrite) {
         int slab = next.name().shard();
         rewrite(slab, rewrite, null, homes.plan(next, slabs.get(slab).slotsWithRows()));
+        homes.rewriteAdopted(rewrite.checkpoint());
     }
 
     private void rewrite(int number, Rewrite rewrite, Loader loader, Homes.Relayout relayout) {
@@ -457,6 +486,7 @@ public final class Slabs implements AutoCloseable {
                 }
                 Map<Integer, Integer> claims = homes.claims(number, from, Math.min(end, from + SLOTS_AT_ONCE), small);
                 if (!claims.isEmpty()) {
+                    awaitRetries(checkpoint);
                     move(number, claims);
                 }
             }

@@ -9,13 +9,16 @@ import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.NumberingName;
 import io.cutline.shard.numbering.Spelling;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A located set must have every number of its extent that spells a key, whatever is learnt while the keys are looked up. */
 class HomesTest {
     private static final long WANTED = 7;
+    private static final int KEYS = 60;
 
     private final KeyIds ids = new KeyIds(Type.BIGINT, null, new CodeDictionary(List.of(), _ -> true));
     private final Homes homes = new Homes(1, 1);
@@ -65,5 +68,51 @@ class HomesTest {
 
         assertThat(set.extent().name()).isEqualTo(second.name());
         assertThat(set.numbers()).containsExactly(0);
+    }
+
+    @Test
+    void everyKeyKeepsItsNumbersThroughEpochsWhetherOrNotItsHomeHasBeenRewritten() {
+        Homes three = new Homes(3, 1);
+        SplittableRandom random = new SplittableRandom(1);
+        for (int step = 0; step < 2000; step++) {
+            int shard = step < 3 ? step : random.nextInt(3);
+            var next = new LearntNumbers(new NumberingName(new UUID(1, 1), shard, "key", step, 0, 0));
+            random.ints(random.nextInt(30), 0, KEYS).forEach(key -> learn(next, key));
+            if (step < 3) {
+                three.place(next);
+                continue;
+            }
+            Slots old = three.slots(shard);
+            Homes.Relayout relayout =
+                    three.plan(next, slot -> three.of(old.id(slot)) == three.home(shard, slot) && random.nextBoolean());
+            learn(next, random.nextInt(KEYS));
+            learn(old.numbers, random.nextInt(KEYS));
+            three.place(old.numbers);
+            three.assign(ids.intern(random.nextInt(KEYS)));
+            three.adopt(shard, relayout);
+
+            int[] before = IntStream.range(0, ids.size()).map(three::of).toArray();
+            assertEachKeyIsFound(three);
+            if (random.nextBoolean()) {
+                three.rewriteAdopted(() -> {});
+                assertThat(IntStream.range(0, ids.size()).map(three::of).toArray())
+                        .isEqualTo(before);
+            }
+        }
+    }
+
+    private void assertEachKeyIsFound(Homes all) {
+        int[] every = IntStream.range(0, ids.size()).toArray();
+        for (int id : every) {
+            int home = all.of(id);
+            assertThat(home == Homes.NONE || all.slots(all.slabOf(home)).id(all.slotOf(home)) == id)
+                    .isTrue();
+        }
+        for (NumberSet set : all.locate(() -> every).orElseThrow()) {
+            LearntNumbers numbers = all.layout().get(set.extent().name().shard());
+            assertThat(set.codes())
+                    .isEqualTo(
+                            IntStream.range(0, numbers.count()).map(numbers::id).toArray());
+        }
     }
 }
