@@ -338,13 +338,21 @@ public final class Admission {
         // While short queries wait, long ones may come down to one at a time.
         longLane.adjust(
                 load,
-                bottleneck || shortLane.waiting() > 0 ? 1 : shareOf(Math.max(LEAST_LONG_WINDOW, cores / 2)),
+                bottleneck || shortLane.waiting() > 0 ? 1 : leastLongWindow(),
                 nowNanos,
                 nowNanos - adjustedNanos);
         if (isOutage(nowNanos)) {
             coldStart.begin(running(), nowNanos);
         }
         adjustedNanos = nowNanos;
+    }
+
+    /**
+     * Among many nodes even a quick query is long by its CPU, and a short queue on some of them brings the window down to this. So
+     * a node that has the cores keeps room for the few that arrive together by chance.
+     */
+    private int leastLongWindow() {
+        return Math.max(shareOf(Math.max(LEAST_LONG_WINDOW, cores / 2)), Math.min(LEAST_LONG_WINDOW, cores / 2));
     }
 
     /** Whether many queries have been running for seconds although no worker has a queue: they are stuck, and will go on all at once. */

@@ -42,6 +42,19 @@ class AdmissionTest {
     }
 
     @Test
+    void amongManyCoordinatorsOnlyANodeOfFewCoresComesDownToFewerThanFourLongQueries() {
+        for (int cores : List.of(1, 8)) {
+            var door = new Admission("n", cores, sim.start("n" + cores), () -> FULL, ColdStart.ofFreshNode());
+            door.shareAmong(48);
+            for (int second = 0; second < 5; second++) {
+                sim.run(Duration.ofSeconds(1));
+                door.enter(1, Duration.ZERO).close();
+            }
+            assertThat(door.longWindow()).isEqualTo(cores == 1 ? 2 : 4);
+        }
+    }
+
+    @Test
     void bigQueriesRunTwoAtATimeInOrderAndHoldUpNeitherTasksNorLightQueries() {
         Memory memory = Memory.ofNode(1 << 20);
         List<Permit> big = Stream.generate(() -> Permit.forQuery(admission, memory, 1 << 20))
