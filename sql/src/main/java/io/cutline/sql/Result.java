@@ -26,6 +26,9 @@ public interface Result extends AutoCloseable {
     /** Throws if the statement has been cancelled or has timed out. Rows are written out under this, since one can take minutes. */
     default void checkpoint() {}
 
+    /** For a caller that acts on the rows. The statement then stays listed, and can be cancelled or time out, until this is closed. */
+    default void outlastRows() {}
+
     /** PostgreSQL's command tag, such as {@code SET}, or {@code SELECT 3} if the caller sent three rows. */
     String tag(long rowsSent);
 

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class DeleteByQueryTest {
@@ -159,18 +161,21 @@ class DeleteByQueryTest {
         assertThat(report.get("version_conflicts").asInt()).isEqualTo(renewed - 50);
     }
 
-    @Test
-    void oneThatIsCancelledSaysHowFarItGot() {
-        var reply = begin("halted", "scroll_size=10&requests_per_second=0.01");
+    /** With 200, the query has given its last row by then. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 200})
+    void oneThatIsCancelledSaysHowFarItGot(int batch) {
+        String index = "halted" + batch;
+        var reply = begin(index, "requests_per_second=0.01&scroll_size=" + batch);
         JsonNode running = rest.get("/_cat/queries?format=json")
                 .require()
                 .valueStream()
-                .filter(query -> query.get("sql").asText().contains("halted"))
+                .filter(query -> query.get("sql").asText().contains(index))
                 .findAny()
                 .orElseThrow();
         rest.post("/_queries/" + running.get("id").asText() + "/_cancel", "").require();
         assertThat(reply.join().status()).isEqualTo(503);
-        assertThat(reply.join().body()).contains("stopped after deleting 10 documents");
-        assertThat(count("halted")).isEqualTo(290);
+        assertThat(reply.join().body()).contains("stopped after deleting " + batch + " documents");
+        assertThat(count(index)).isEqualTo(300 - batch);
     }
 }

@@ -1,7 +1,6 @@
 package io.cutline.server.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Comparators;
@@ -36,10 +35,7 @@ final class DeleteByQuery {
     static final ImmutableList<String> PARAMS = ImmutableList.of(
             "conflicts", "max_docs", "scroll_size", "requests_per_second", "wait_for_completion", "slices", "scroll");
 
-    private static final int MOST_FAILURES_SHOWN = 100;
     private static final int BYTES_PER_DELETE = 1500;
-    private static final Duration FIRST_RETRY = Duration.ofMillis(100);
-    private static final int MOST_RETRIES_OF_A_BATCH = 10;
     private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
     private final Reading reading;
@@ -47,7 +43,7 @@ final class DeleteByQuery {
     private final Documents documents;
     private final Caller caller;
     private final Sql matches;
-    private final boolean proceeds;
+    private final Deleter deleter;
     private final long mostDocuments;
     private final long batchSize;
 
@@ -56,17 +52,11 @@ final class DeleteByQuery {
 
     private final long startNanos = System.nanoTime();
     private final List<Write> batch = new ArrayList<>();
-    private final ArrayNode failures = Json.MAPPER.createArrayNode();
     private IndexInfo index;
     private Optional<CutlineException> stoppedBy = Optional.empty();
     private Duration quickestBatch = ChronoUnit.FOREVER.getDuration();
     private Duration nextPause = Duration.ZERO;
     private Duration paused = Duration.ZERO;
-    private long total;
-    private long deleted;
-    private long conflicts;
-    private long batches;
-    private long retries;
 
     /** Ends the statement once {@code max_docs} have been deleted. */
     private static final class Enough extends RuntimeException {
@@ -87,7 +77,8 @@ final class DeleteByQuery {
         this.targets = targets;
         this.documents = documents;
         this.caller = caller;
-        proceeds = body.oneOf("conflicts", "abort", "proceed").equals("proceed");
+        boolean proceeds = body.oneOf("conflicts", "abort", "proceed").equals("proceed");
+        deleter = new Deleter(this::write, this::pause, proceeds);
         mostDocuments = body.whole("max_docs", Long.MAX_VALUE, 1, Long.MAX_VALUE);
         batchSize = body.whole("scroll_size", 1000, 1, 10_000);
         perSecond = Objects.requireNonNullElse(
@@ -106,15 +97,14 @@ final class DeleteByQuery {
 
     /** Throws only if nothing has been sent. */
     void run() {
-        Iterator<Step> once =
-                (targets.indices().isEmpty() ? List.<Step>of() : List.of(new Step(matches, this::add))).iterator();
+        Step step = new Step(matches, this::add, this::send);
+        Iterator<Step> once = (targets.indices().isEmpty() ? List.<Step>of() : List.of(step)).iterator();
         try {
             reading.run(() -> ImmutableList.copyOf(once));
-            send();
         } catch (Enough _) {
             // The rest stay.
         } catch (CutlineException | CompletionException e) {
-            if (batches == 0) {
+            if (!deleter.hasSent()) {
                 throw e;
             }
             stoppedBy = Optional.of(CutlineException.of(e));
@@ -126,15 +116,10 @@ final class DeleteByQuery {
         if (index != null && !index.name().equals(own.name())) {
             send();
         }
-        if (batch.isEmpty()) {
-            // Here, and not before the batch is sent, since the statement may have ended by then and could not be
-            // cancelled.
-            pause(nextPause);
-        }
         index = own;
         batch.add(new Write.Delete(
                 (String) row.get(1), Optional.of(new Write.Expected((Long) row.get(2), Write.Expected.ANY_TERM))));
-        if (batch.size() == Math.min(batchSize, mostDocuments - deleted)) {
+        if (batch.size() == Math.min(batchSize, mostDocuments - deleter.deleted())) {
             send();
         }
     }
@@ -143,18 +128,9 @@ final class DeleteByQuery {
         if (batch.isEmpty()) {
             return;
         }
+        pause(nextPause);
         long sentNanos = System.nanoTime();
-
-        requireSameIndex();
-        total += batch.size();
-        batches++;
-        List<Write> left = attempt(List.copyOf(batch), true);
-        for (int retry = 0; !left.isEmpty(); retry++) {
-            retries++;
-            pause(FIRST_RETRY.multipliedBy(1L << retry));
-            requireSameIndex();
-            left = attempt(left, retry + 1 < MOST_RETRIES_OF_A_BATCH);
-        }
+        deleter.delete(index.name(), List.copyOf(batch));
         Duration took = Duration.ofNanos(System.nanoTime() - sentNanos);
         if (batch.size() == batchSize) {
             quickestBatch = Comparators.min(quickestBatch, took);
@@ -165,57 +141,20 @@ final class DeleteByQuery {
                 forOthers,
                 Duration.ofNanos((long) (1e9 * batch.size() / perSecond)).minus(took));
         batch.clear();
-        if (deleted == mostDocuments) {
+        if (deleter.deleted() == mostDocuments) {
             throw new Enough();
         }
     }
 
-    /** After an accepted loss, a number may be another write's. */
-    private void requireSameIndex() {
+    /** Throws, with nothing sent, unless the index is as it was read. After an accepted loss, a number may be another write's. */
+    private List<WriteResult> write(List<Write> deletes) {
         caller.require(Right.WRITE, index.name());
         IndexInfo now = documents.resolve(index.name()).join();
         if (!now.uuid().equals(index.uuid()) || now.epoch() != index.epoch()) {
             throw ErrorCode.CUT_UNAVAILABLE.error(
                     "index [", index.name(), "] has been replaced, or has lost writes, since it was read");
         }
-        index = now;
-    }
-
-    /** Gives those that the shards had no room for. */
-    private List<Write> attempt(List<Write> deletes, boolean mayRetry) {
-        List<WriteResult> results = documents.write(index, deletes).join();
-        List<Write> refused = new ArrayList<>();
-        Optional<WriteResult.Failed> worst = Optional.empty();
-        for (int i = 0; i < results.size(); i++) {
-            if (!(results.get(i) instanceof WriteResult.Failed failed)) {
-                deleted++;
-            } else if (failed.code() == ErrorCode.OVERLOADED && mayRetry) {
-                refused.add(deletes.get(i));
-            } else {
-                boolean isConflict = failed.code() == ErrorCode.VERSION_CONFLICT;
-                conflicts += isConflict ? 1 : 0;
-                if (!isConflict || !proceeds) {
-                    show(deletes.get(i).id(), failed);
-                    worst = isConflict && worst.isPresent() ? worst : Optional.of(failed);
-                }
-            }
-        }
-        if (worst.isPresent()) {
-            throw worst.get().code().error(worst.get().reason());
-        }
-        return refused;
-    }
-
-    private void show(String id, WriteResult.Failed failed) {
-        if (failures.size() < MOST_FAILURES_SHOWN) {
-            failures.addObject()
-                    .put("index", index.name())
-                    .put("id", id)
-                    .put("status", failed.code().httpStatus())
-                    .putObject("cause")
-                    .put("type", failed.code().restType())
-                    .put("reason", failed.reason());
-        }
+        return documents.write(now, deletes).join();
     }
 
     private void pause(Duration time) {
@@ -243,21 +182,16 @@ final class DeleteByQuery {
                         stoppedBy
                                 .filter(failure -> failure.code() == ErrorCode.CANCELLED)
                                 .isPresent())
-                .put("total", total)
-                .put("deleted", deleted)
-                .put("batches", batches)
-                .put("version_conflicts", conflicts)
                 .put("noops", 0)
                 .put("throttled_millis", paused.toMillis())
                 .put("requests_per_second", perSecond)
                 .put("throttled_until_millis", 0);
-        report.putObject("retries").put("bulk", retries).put("search", 0);
-        report.set("failures", failures);
+        deleter.addTo(report);
         reading.cut().ifPresent(cut -> report.putRawValue("cut", new RawValue(cut.toJson(false))));
         stoppedBy.ifPresent(failure -> report.put("status", status())
                 .putObject("error")
                 .put("type", failure.code().restType())
-                .put("reason", "stopped after deleting " + deleted + " documents: " + failure.getMessage()));
+                .put("reason", "stopped after deleting " + deleter.deleted() + " documents: " + failure.getMessage()));
         return report;
     }
 }

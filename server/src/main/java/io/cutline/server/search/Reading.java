@@ -184,6 +184,7 @@ final class Reading implements AutoCloseable {
             cut = cut.or(result::cut);
             cut.map(CutReport::cut).ifPresent(this::checkTargets);
             checkpoint = result::checkpoint;
+            result.outlastRows();
             for (Optional<Batch> next = result.next(); next.isPresent(); next = result.next()) {
                 Batch batch = next.get();
                 Effort.under(checkpoint, () -> {
@@ -192,6 +193,7 @@ final class Reading implements AutoCloseable {
                     }
                 });
             }
+            step.finisher().run();
         } finally {
             checkpoint = () -> {};
         }

@@ -77,6 +77,7 @@ final class QueryResult implements Result {
     private boolean closed;
     private boolean complete;
     private boolean suspended;
+    private boolean outlastsRows;
 
     /** If so, the next rows have had their effects. */
     private boolean givenBack;
@@ -124,8 +125,8 @@ final class QueryResult implements Result {
             givenBack = false;
             // An effect that waits takes over the watch.
             watch.onCancel(run::cancel);
-            if (next.isEmpty()) {
-                complete = true;
+            complete = next.isEmpty();
+            if (complete && !outlastsRows) {
                 close();
             }
             return next;
@@ -146,6 +147,11 @@ final class QueryResult implements Result {
     @Override
     public void checkpoint() {
         watch.checkpoint();
+    }
+
+    @Override
+    public void outlastRows() {
+        outlastsRows = true;
     }
 
     @Override
