@@ -23,29 +23,21 @@ record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange
             Json.allowOnly(layer, "an index", PARTS);
             settings.setAll(SettingsJson.flat(layer.path("settings")));
             if (!layer.equals(request)) {
-                leaveOutPoints(layer.path("mappings"));
+                SinkMappings.leaveOutPoints(layer.path("mappings"));
             }
             layOver(mappings, Json.asObject(layer.path("mappings"), "mappings"));
             Json.asObject(layer.path("aliases"), "aliases")
                     .forEachEntry((alias, options) ->
                             aliases.set(layer.equals(request) ? alias : alias.replace("{index}", index), options));
         }
+        if (!templates.isEmpty()) {
+            SinkMappings.adapt(mappings);
+        }
         Mapping mapping = Mapping.EMPTY
                 .with(MappingJson.parse(mappings, Mapping.EMPTY))
                 .keepingDeletes(SettingsJson.keepDeletesMillis(settings).orElse(0))
                 .asFirst();
         return new IndexDefinition(SettingsJson.parse(settings), mapping, AliasEndpoints.parse(index, aliases));
-    }
-
-    /** A sink installs a template that its user cannot edit, and drops events if that is refused. So there a point is merely no column. */
-    private static void leaveOutPoints(JsonNode object) {
-        for (JsonNode property : object.path("properties")) {
-            if (property instanceof ObjectNode field
-                    && field.path("type").asText().equals("geo_point")) {
-                field.removeAll().put("enabled", false);
-            }
-            leaveOutPoints(property);
-        }
     }
 
     /** Objects merge, and a field replaces. A sink's mapping does not show arrays, so what is nested or an array below stays so. */
@@ -72,7 +64,7 @@ record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange
         });
     }
 
-    private static boolean isObject(JsonNode field) {
+    static boolean isObject(JsonNode field) {
         return field.isObject()
                 && List.of("object", "nested").contains(field.path("type").asText("object"));
     }

@@ -32,6 +32,9 @@ final class MappingJson {
     /** The mapping is sent along with writes. */
     private static final int LONGEST_META = 16 << 10;
 
+    /** Likewise. Those that stand for the fields of Logstash's template for ECS take over half of this. */
+    private static final int LONGEST_TEMPLATES = 64 << 10;
+
     private static final int LONGEST_OPTION = 256;
 
     /** These say how OpenSearch stores a field or ranks its matches. */
@@ -73,7 +76,7 @@ final class MappingJson {
     /** False where documents may be older than {@code dynamic}. A request states it for documents that were copied in. */
     private static final String ALWAYS_DYNAMIC = "always_dynamic";
 
-    private static final String TEMPLATES = "dynamic_templates";
+    static final String TEMPLATES = "dynamic_templates";
     private static final List<String> KINDS_OF_VALUES = List.of("*", "string", "long", "double", "boolean", "date");
 
     private static final String USUAL_FORMAT = "strict_date_optional_time||epoch_millis";
@@ -117,11 +120,11 @@ final class MappingJson {
     private static List<DynamicTemplate> templates(JsonNode given) {
         if (!given.isArray()
                 || given.valueStream().anyMatch(each -> each.size() != 1)
-                || given.toString().length() > LONGEST_META) {
+                || given.toString().length() > LONGEST_TEMPLATES) {
             throw ErrorCode.BAD_DOCUMENT.error(
                     TEMPLATES,
                     " must be an array of objects with one name each, of at most ",
-                    LONGEST_META,
+                    LONGEST_TEMPLATES,
                     " characters");
         }
         return given.valueStream().map(MappingJson::template).toList();
