@@ -1,13 +1,16 @@
 package io.cutline.shard.column;
 
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
+import java.util.function.IntPredicate;
+import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.util.IOSupplier;
 
 /** The codes and postings of one field in one memtable or segment. Any thread may ask, and the first to ask builds. */
 public final class CachedColumn {
@@ -21,6 +24,7 @@ public final class CachedColumn {
     private static final int TICKS_TO_REPAY = 120;
 
     private static final int WORKING_BYTES_PER_ROW = 32;
+    private static final int STEPS_PER_BLOCK = 16 * Codes.BLOCK_ROWS;
 
     private final ColumnCache cache;
     private final SharedField field;
@@ -30,6 +34,8 @@ public final class CachedColumn {
 
     private volatile Codes codes;
     private volatile Postings postings;
+    private volatile KeywordHashes hashes;
+    private volatile Spellings spellings;
     /** The identity of the dictionary with which the source last declined to give codes. */
     private volatile Object declined;
 
@@ -99,10 +105,55 @@ public final class CachedColumn {
         touch();
         Codes known = codes;
         if (known == null || known.size() < rows) {
-            known = isDeclined() ? null : build(this::buildCodes);
+            known = isDeclined() ? null : build(isSegmentAside() ? this::buildCodesAside : this::buildCodes);
             cache.trim();
         }
         return known;
+    }
+
+    private boolean isSegmentAside() {
+        return cache.isAside() && source.isSealed();
+    }
+
+    /** For text without codes. Empty unless its field's dictionary has outgrown the {@linkplain ColumnCache#aside second cache}. */
+    public Optional<KeywordHashes> hashes() {
+        KeywordHashes known = hashes;
+        if (known == null && field.isHashed()) {
+            known = build(this::buildHashes);
+            cache.trim();
+        }
+        return Optional.ofNullable(known);
+    }
+
+    /** As {@link RowValues#readText}, where it has no codes but the source has its {@linkplain ColumnSource#keywords keywords}. */
+    public int readKeywords(
+            SortedDocValues values, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
+            throws IOException {
+        touch();
+        Spellings known = spellings;
+        long before = known == null ? 0 : known.bytes();
+        Spellings used = known != null ? known : new Spellings(values.getValueCount(), cache.lendableBytes());
+        int read = used.read(values, rows, count, into, offset, admits);
+        if (used.bytes() > before) {
+            keep(() -> spellings = used);
+            cache.trim();
+        }
+        return read;
+    }
+
+    /** They serve one pass over the rows, and are not worth their room until the next. */
+    void shedSpellings() {
+        if (!isInUse()) {
+            keep(() -> spellings = null);
+        }
+    }
+
+    boolean isInUse() {
+        return usedAtTick >= cache.tick();
+    }
+
+    boolean hasHashes() {
+        return hashes != null;
     }
 
     /** The codes that it has now, if they cover so many rows and are from this dictionary. Otherwise null. It is no use of the cache. */
@@ -124,8 +175,11 @@ public final class CachedColumn {
         return source.load(field.column(), source.rows(), builder) ? builder.build() : null;
     }
 
-    /** Postings for at least the first {@code rows} rows, or null if this text has no codes. */
+    /** Postings for at least the first {@code rows} rows, or null if this text has no codes, or the cache is too small to keep them. */
     public Postings postings(int rows) {
+        if (cache.isAside() && PartColumns.isLarge(source)) {
+            return null;
+        }
         touch();
         if (postingsUsedAtTick != cache.tick()) {
             postingsUsedAtTick = cache.tick();
@@ -181,13 +235,15 @@ public final class CachedColumn {
         }
     }
 
-    private <T> T build(Supplier<T> arrays) {
+    private <T> T build(IOSupplier<T> arrays) {
         CpuScheduler.lock(building);
         long workingBytes = PartColumns.isLarge(source) ? (long) WORKING_BYTES_PER_ROW * source.rows() : 0;
         cache.recordWork(workingBytes);
         boolean slow = source.isSealed() && cache.beingBuilt.add(source);
         try {
             return arrays.get();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         } finally {
             cache.recordWork(-workingBytes);
             if (slow) {
@@ -201,21 +257,16 @@ public final class CachedColumn {
         }
     }
 
-    private synchronized Codes buildCodes() {
+    private synchronized Codes buildCodes() throws IOException {
         boolean sealed = source.isSealed();
         int rows = source.rows();
         if (codes != null && codes.size() == rows) {
             return codes;
         }
         Codes.Builder builder = codesBuilder != null ? codesBuilder : new Codes.Builder(rows, field.dictionary());
-        try {
-            if (!source.load(field.column(), rows, builder)) {
-                declined = builder.dictionary() == null ? null : builder.dictionary().identity;
-                evict();
-                return null;
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (!source.load(field.column(), rows, builder)) {
+            decline(builder);
+            return null;
         }
         codesBuilder = sealed ? null : builder;
         codes = sealed ? builder.pack() : builder.build();
@@ -223,7 +274,56 @@ public final class CachedColumn {
         return codes;
     }
 
-    private synchronized Postings buildPostings() {
+    private void decline(Codes.Builder builder) {
+        declined = builder.dictionary() == null ? null : builder.dictionary().identity;
+        evict();
+    }
+
+    /** It lets other queries run meanwhile, and so keeps out of the monitor. Nobody waits for such a column with a core. */
+    private Codes buildCodesAside() throws IOException {
+        Codes known = codes;
+        if (known != null && known.size() == source.rows()) {
+            return known;
+        }
+        boolean hasHashes = field.dictionary() != null
+                && !field.column().fullText()
+                && source.keywords(field.column()).isPresent();
+        if (hasHashes && field.isHashed()) {
+            return null;
+        }
+        Codes.Builder builder = new Codes.Builder(source.rows(), field.dictionary());
+        builder.betweenBlocks(() -> Effort.spend(STEPS_PER_BLOCK));
+        if (source.load(field.column(), source.rows(), builder)) {
+            Codes packed = builder.pack();
+            evict();
+            keep(() -> codes = packed);
+            return packed;
+        }
+        // The largest dictionary makes room for the small ones, unless another build has just seen to that.
+        if (hasHashes && (!builder.dictionary().equals(field.dictionary()) || cache.hashLargestDictionary())) {
+            return buildCodesAside();
+        }
+        decline(builder);
+        return null;
+    }
+
+    private KeywordHashes buildHashes() throws IOException {
+        KeywordHashes known = hashes;
+        Optional<SortedDocValues> values = source.keywords(field.column());
+        if (known != null || values.isEmpty()) {
+            return known;
+        }
+        var built = new KeywordHashes(values.get(), source.rows());
+        keep(() -> hashes = built);
+        return built;
+    }
+
+    private synchronized void keep(Runnable assignment) {
+        assignment.run();
+        charge();
+    }
+
+    private synchronized Postings buildPostings() throws IOException {
         Codes column = buildCodes();
         if (column != null && (postings == null || postings.rows() < column.size())) {
             if (codesBuilder != null && postingsBuilder == null) {
@@ -269,6 +369,7 @@ public final class CachedColumn {
         avoidableRows.set(0);
         isOffHeap = false;
         codes = null;
+        hashes = null;
         postings = null;
         codesBuilder = null;
         postingsBuilder = null;
@@ -283,7 +384,10 @@ public final class CachedColumn {
     }
 
     private void charge() {
-        long bytes = released || codes == null ? 0 : codes.bytes() + (postings == null ? 0 : postings.bytes());
+        long ofCodes = codes == null ? 0 : codes.bytes() + (postings == null ? 0 : postings.bytes());
+        long bytes = released
+                ? 0
+                : ofCodes + (hashes == null ? 0 : hashes.bytes()) + (spellings == null ? 0 : spellings.bytes());
         cache.recharge(this, chargedBytes, bytes);
         chargedBytes = bytes;
     }

@@ -256,6 +256,7 @@ public final class Codes implements CodeReader {
         private long[] maxes = {};
         private long min = Long.MAX_VALUE;
         private long max = Long.MIN_VALUE;
+        private Runnable betweenBlocks = () -> {};
 
         public Builder(int expectedRows, Dictionary dictionary) {
             this.dictionary = dictionary;
@@ -290,8 +291,14 @@ public final class Codes implements CodeReader {
             max = Math.max(max, code);
         }
 
+        /** It runs between the blocks that come by {@link #addAll}. */
+        void betweenBlocks(Runnable action) {
+            betweenBlocks = action;
+        }
+
         /** As {@link #add} for each of a block's worth, or {@link #addNull} where a bit is set. */
         public void addAll(long[] codes, long nulls, int count) {
+            betweenBlocks.run();
             long lowest = Long.MAX_VALUE;
             long highest = Long.MIN_VALUE;
             for (int i = 0; i < count; i++) {

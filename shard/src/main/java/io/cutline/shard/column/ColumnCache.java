@@ -48,6 +48,7 @@ public final class ColumnCache {
     private final ChildPool heap;
     private final OffHeapCache offHeapCache;
     private final Turns parsing;
+    private final boolean isAside;
     private final long budgetBytes;
     private final long dictionaryBudgetBytes;
     private final AtomicLong dictionaryRoomBytes;
@@ -81,10 +82,11 @@ public final class ColumnCache {
     private record FieldName(UUID index, Column column) {}
 
     public ColumnCache(MemoryPool pool) {
-        this(pool.child(MemoryUse.COLUMNS), pool.child(MemoryUse.OFF_HEAP_COLUMNS), new Turns(pool));
+        this(pool.child(MemoryUse.COLUMNS), pool.child(MemoryUse.OFF_HEAP_COLUMNS), new Turns(pool), false);
     }
 
-    private ColumnCache(ChildPool heap, ChildPool offHeap, Turns parsing) {
+    private ColumnCache(ChildPool heap, ChildPool offHeap, Turns parsing, boolean isAside) {
+        this.isAside = isAside;
         this.heap = heap;
         this.offHeapCache = new OffHeapCache(offHeap);
         this.parsing = parsing;
@@ -96,7 +98,11 @@ public final class ColumnCache {
 
     /** A second cache for the same parts, with fields and dictionaries of its own, and nothing outside the heap. A node has one at most. */
     public ColumnCache aside(ChildPool itsHeap) {
-        return new ColumnCache(itsHeap, MemoryPool.alone(MemoryUse.OFF_HEAP_COLUMNS, 0), parsing);
+        return new ColumnCache(itsHeap, MemoryPool.alone(MemoryUse.OFF_HEAP_COLUMNS, 0), parsing, true);
+    }
+
+    boolean isAside() {
+        return isAside;
     }
 
     /** Leaves nothing of the second cache on the heap. */
@@ -296,6 +302,13 @@ public final class ColumnCache {
         return largest;
     }
 
+    /** Gives up the largest dictionary of the {@linkplain #aside second cache} for {@link KeywordHashes}. False if all are small. */
+    boolean hashLargestDictionary() {
+        Optional<SharedField> largest = replaceLargestDictionary(field -> !field.isHashed());
+        largest.ifPresent(SharedField::goByHashes);
+        return largest.isPresent();
+    }
+
     /** Drops the arrays that no scan has used since a tick, and forgets the fields that none has asked for. */
     public void dropUnusedSince(long since) {
         fields.forEach((name, field) -> {
@@ -424,6 +437,9 @@ public final class ColumnCache {
             return;
         }
         try {
+            if (isAside && bytes() > allowance) {
+                spareColumns(allowance);
+            }
             long dictionaryBytes = dictionaryBytes();
             heap.record(dictionaryBytes - recordedDictionaryBytes);
             recordedDictionaryBytes = dictionaryBytes;
@@ -441,6 +457,14 @@ public final class ColumnCache {
             trimming.unlock();
         }
         heap.makeRoom(0);
+    }
+
+    /** Frees what does a small cache least good for its size. */
+    private void spareColumns(long allowance) {
+        columns.forEach(CachedColumn::shedSpellings);
+        if (bytes() > allowance && dictionaryBytes() > allowance / KEPT_SHARE) {
+            hashLargestDictionary();
+        }
     }
 
     /** Dictionaries stay, and so do the small columns of memtables: every scan needs them, and a query can spill instead. */
@@ -471,12 +495,21 @@ public final class ColumnCache {
         }
     }
 
+    /** The second cache may hold less than one query needs. It spares what that asks for, and of this what is dearest to build. */
+    private long idlenessOf(CachedColumn column, long now) {
+        if (!isAside) {
+            return (now - column.usedAtTick()) / TICKS_BETWEEN_SWEEPS;
+        }
+        long sinceAsked = now - column.field().askedAtTick();
+        return column.isInUse() ? -1 : 2 * sinceAsked + (column.hasHashes() ? 0 : 1);
+    }
+
     /** Those unused for longest, and of those the largest. */
     private List<CachedColumn> leastWantedFirst() {
         record Use(CachedColumn column, long idle, long bytes) {}
         long now = tick();
         return columns.stream()
-                .map(column -> new Use(column, (now - column.usedAtTick()) / TICKS_BETWEEN_SWEEPS, column.bytes()))
+                .map(column -> new Use(column, idlenessOf(column, now), column.bytes()))
                 .sorted(Comparator.comparingLong(Use::idle)
                         .thenComparingLong(Use::bytes)
                         .reversed())

@@ -3,6 +3,8 @@ package io.cutline.shard.column;
 import io.cutline.core.data.Column;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import org.apache.lucene.index.SortedDocValues;
 
 /** Rows that a column can be built from. They never change, but more may follow until it is sealed. */
 public interface ColumnSource {
@@ -20,6 +22,11 @@ public interface ColumnSource {
     /** Whether a keyword has so many different values here that loading it is mostly the work of looking those up. */
     default boolean hasManyKeywords(Column column) {
         return false;
+    }
+
+    /** A new reader of a keyword, if the values of all the rows lie sorted in a file. */
+    default Optional<SortedDocValues> keywords(Column column) throws IOException {
+        return Optional.empty();
     }
 
     /** The cached columns of one of the tables that its rows are, as in {@link Column#nesting}. */

@@ -240,7 +240,7 @@ public final class Dictionary implements TextDictionary {
     }
 
     /** The hash code of the string that it spells, which only text beyond ASCII has to make. */
-    private static int hashOf(BytesRef utf8) {
+    static int hashOf(BytesRef utf8) {
         int hash = 0;
         int highBits = 0;
         int end = utf8.offset + utf8.length;

@@ -13,6 +13,7 @@ public final class SharedField {
     private volatile long askedAtTick;
     private volatile boolean speculative;
     private volatile boolean wantsPostings;
+    private volatile boolean hashed;
     private volatile long projectedAtTick;
     private volatile long projectedRows;
     private volatile long servedAtTick = -1;
@@ -65,6 +66,15 @@ public final class SharedField {
     /** Null unless the column is text. */
     public Dictionary dictionary() {
         return dictionary;
+    }
+
+    /** Whether segments have {@link KeywordHashes} in place of its codes. */
+    public boolean isHashed() {
+        return hashed;
+    }
+
+    void goByHashes() {
+        hashed = true;
     }
 
     synchronized void replaceDictionary(Dictionary fresh) {

@@ -232,12 +232,19 @@ public final class Segment extends Part {
         return row -> values.advanceExact(row) ? values.lookupOrd(values.ordValue()) : null;
     }
 
+    @Override
+    public Optional<SortedDocValues> keywords(Column column) throws IOException {
+        return isStoredByRow(column.name()) || rowsBefore(column) > 0
+                ? Optional.empty()
+                : Optional.of(DocValues.getSorted(reader, SegmentLayout.nameOf(column.name())));
+    }
+
     /** The rows that pass, from one test of each distinct value and one of null. Empty unless the column is a keyword that every row was parsed for. */
     public Optional<Bits> testKeywords(Column column, Predicate<String> passes) throws IOException {
-        if (isStoredByRow(column.name()) || rowsBefore(column) > 0) {
+        SortedDocValues values = keywords(column).orElse(null);
+        if (values == null) {
             return Optional.empty();
         }
-        SortedDocValues values = DocValues.getSorted(reader, SegmentLayout.nameOf(column.name()));
         boolean[] verdicts = new boolean[values.getValueCount()];
         TermsEnum term = values.termsEnum();
         for (int ordinal = 0; ordinal < verdicts.length; ordinal++) {
@@ -256,10 +263,10 @@ public final class Segment extends Part {
     /** Both ends count. Empty if there are more than {@code most}, and wherever {@link #testKeywords} is. */
     public Optional<List<Object>> keywordsBetween(Column column, BytesRef low, BytesRef high, int most)
             throws IOException {
-        if (isStoredByRow(column.name()) || rowsBefore(column) > 0) {
+        SortedDocValues values = keywords(column).orElse(null);
+        if (values == null) {
             return Optional.empty();
         }
-        SortedDocValues values = DocValues.getSorted(reader, SegmentLayout.nameOf(column.name()));
         int lowAt = values.lookupTerm(low);
         int highAt = values.lookupTerm(high);
         int first = lowAt < 0 ? ~lowAt : lowAt;

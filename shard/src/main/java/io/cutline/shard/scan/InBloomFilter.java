@@ -16,6 +16,7 @@ import io.cutline.shard.slab.KeyIds;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -43,9 +44,10 @@ final class InBloomFilter implements CodeCondition {
     @Override
     public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
         Codes codes = slice.codes(field);
+        IntPredicate passes = hashCode -> filter.mayContain(Values.mix(hashCode));
         return codes == null
-                ? RowTest.onText(
-                        slice, field, memory, text -> text != null && filter.mayContain(Values.mix(text.hashCode())))
+                ? new UncodedText(slice, field, memory, text -> text != null && passes.test(text.hashCode()))
+                        .afterHashes(() -> passes)
                 : new Passing(slice, codes, scratch);
     }
 

@@ -18,7 +18,9 @@ record InList(SharedField field, WantedCodes values, boolean negated) implements
         Codes codes = slice.codes(field);
         if (codes == null) {
             Set<String> strings = values.strings();
-            return RowTest.onText(slice, field, memory, value -> value != null && strings.contains(value) != negated);
+            var test =
+                    new UncodedText(slice, field, memory, value -> value != null && strings.contains(value) != negated);
+            return negated ? test : test.afterHashes(() -> values.hashCodes()::contains);
         }
         CodeSet set = values.in(codes.dictionary());
         if (negated) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 
@@ -57,7 +58,10 @@ record Slice(Part part, int from, int to, long seqNo) implements RowValues {
     @Override
     public int readText(SharedField field, int[] rows, int count, Object[] into, int offset, IntPredicate admits) {
         try {
-            return part.readText(field.column(), rows, count, into, offset, admits);
+            Optional<SortedDocValues> keywords = field.isHashed() ? part.keywords(field.column()) : Optional.empty();
+            return keywords.isPresent()
+                    ? part.columns().get(field).readKeywords(keywords.get(), rows, count, into, offset, admits)
+                    : part.readText(field.column(), rows, count, into, offset, admits);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -2,11 +2,13 @@ package io.cutline.shard.scan;
 
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.column.KeywordHashes;
 import io.cutline.shard.column.SharedField;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.lucene.util.Bits;
 
 /**
@@ -37,8 +39,27 @@ final class UncodedText implements RowTest {
         if (passing.isEmpty() && ROW_COST * rowsRead > slice.part().rows()) {
             passing = slice.testKeywords(field, passes);
         }
-        IntPredicate test =
-                passing.<IntPredicate>map(bits -> i -> bits.get(rows[i])).orElseGet(() -> read(rows, count));
+        return keep(
+                passing.<IntPredicate>map(bits -> i -> bits.get(rows[i])).orElseGet(() -> read(rows, count)),
+                rows,
+                count);
+    }
+
+    /** The same test, which reads only the rows whose {@link String#hashCode} passes, if the slice has those. NULL must not pass it. */
+    RowTest afterHashes(Supplier<IntPredicate> mayPass) {
+        KeywordHashes hashes = slice.part().columns().get(field).hashes().orElse(null);
+        if (hashes == null) {
+            return this;
+        }
+        IntPredicate byHash = mayPass.get();
+        return (rows, count) -> {
+            int left = hashes.keep(byHash, rows, count);
+            return left == 0 ? 0 : keep(read(rows, left), rows, left);
+        };
+    }
+
+    /** @param test is given places in the list */
+    private static int keep(IntPredicate test, int[] rows, int count) {
         int kept = 0;
         for (int i = 0; i < count; i++) {
             if (test.test(i)) {

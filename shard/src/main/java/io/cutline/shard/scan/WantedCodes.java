@@ -64,6 +64,7 @@ final class WantedCodes {
     private final CodeSet numbers;
     private final Map<Dictionary, Resolved> keywords = new ConcurrentHashMap<>(2);
     private volatile Map<String, Integer> placesOfStrings;
+    private CodeSet hashCodes;
 
     /** Of the values that a dictionary lacked when it first grew. They are mostly few. */
     private final Map<Dictionary, Map<String, Integer>> placesOfAbsent = new ConcurrentHashMap<>(2);
@@ -141,6 +142,15 @@ final class WantedCodes {
 
     Set<String> strings() {
         return placesOfStrings().keySet();
+    }
+
+    /** Of a list of text. */
+    synchronized CodeSet hashCodes() {
+        if (hashCodes == null) {
+            hashCodes =
+                    new CodeSet(strings().stream().mapToLong(String::hashCode).toArray());
+        }
+        return hashCodes;
     }
 
     Map<String, Integer> placesOfStrings() {

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.value.Values;
+import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
@@ -15,14 +19,17 @@ import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.Write.Pinning.Step;
+import io.cutline.shard.column.ColumnCache;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.CorruptIndexException;
@@ -149,6 +156,46 @@ class PinTest {
             System.gc();
             assertThat(dictionary.get()).isNull();
         }
+    }
+
+    /** "Aa" has the hash of "BB", and "" that of NULL. */
+    @Test
+    void aKeywordThatOutgrowsItsDictionaryIsFoundByItsHashes() throws IOException {
+        try (OneShard one = new OneShard(folder, new Limits(6 << 20, 1 << 26, 1 << 26, Duration.ofMinutes(1)))) {
+            one.putScattered(0, 30_000);
+            List<String> odd = List.of("Aa", "BB", "", "Müller", "x".repeat(200));
+            one.apply(IntStream.range(0, 50)
+                    .mapToObj(n -> OneShard.document("odd" + n, odd.get(n % odd.size()), n))
+                    .toList());
+            one.apply(orders(IntStream.of(7), 1));
+            long seqNo = pin(one, FIRST);
+            List<List<Object>> all = one.rows(ALL, seqNo);
+            one.put(0, 3_000);
+            one.settle(100);
+
+            List<String> wanted = new ArrayList<>(odd.subList(1, odd.size()));
+            LongStream.range(1, 2_000).forEach(n -> wanted.add("k" + Values.mix(17 * n)));
+            Vector keys = Vector.of(Type.TEXT, wanted);
+            BloomFilter filter = new BloomFilter(wanted.size());
+            filter.addAll(keys);
+            assertThat(rows(one, ALL.withTerms(List.of(new ScanSpec.Terms(1, keys))), FIRST, seqNo))
+                    .isEqualTo(withKeys(all, wanted::contains));
+            assertThat(rows(
+                            one,
+                            ALL.withBloomPredicates(List.of(new ScanSpec.BloomPredicate(1, filter))),
+                            FIRST,
+                            seqNo))
+                    .isEqualTo(withKeys(all, key -> key != null && filter.mayContain(Values.mix(key.hashCode()))));
+            assertThat(rows(one, ALL, FIRST, seqNo)).isEqualTo(all);
+            ColumnCache cache = one.store.pinnedReads().cache();
+            assertThat(cache.field(OneShard.INDEX, OneShard.COLUMNS.get(1)).isHashed())
+                    .isTrue();
+            assertThat(cache.dictionaryBytes()).isLessThan(cache.bytes() / 10);
+        }
+    }
+
+    private static List<List<Object>> withKeys(List<List<Object>> rows, Predicate<Object> passes) {
+        return rows.stream().filter(row -> passes.test(row.get(1))).toList();
     }
 
     @Test
