@@ -147,6 +147,11 @@ class Clients:
         except (KeyError, TypeError, AttributeError):
             self.hold("an answer's form", False, traceback.format_exc()[-500:])
 
+    def end(self) -> None:
+        say(dict(self.checks))
+        print(f"BUG: broken are {sorted(self.broken)}" if self.broken else "ok")
+        sys.exit(bool(self.broken))
+
 
 def deal(lab: Lab, fault: str, node: int) -> None:
     if fault == "old-disk":
@@ -169,11 +174,7 @@ def deal(lab: Lab, fault: str, node: int) -> None:
         lab.start(stopped)
 
 
-def main() -> None:
-    enter()
-    random.seed(seed := int(sys.argv[1]))
-    lab = Lab(int(sys.argv[2]), "768m", name=f"copies-{seed}")
-    os.mkdir(root := f"{lab.mem}/snapshots")
+def prepare(lab: Lab, root: str) -> None:
     lab.opts = f"-Dcutline.cores=2 -Dcutline.snapshot_root={root}"
     lab.found()
     for index in ("orders", "suppliers"):
@@ -181,6 +182,14 @@ def main() -> None:
     lab.fill("suppliers", ((key, {"key": f"k{key}", "n": key}) for key in range(KEYS)))
     lab.sql(0, "CREATE VIEW saved AS SELECT _id, * FROM orders")
     lab.call(0, "PUT", "/_snapshot/r", {"type": "fs", "settings": {"location": "r"}})
+
+
+def main() -> None:
+    enter()
+    random.seed(seed := int(sys.argv[1]))
+    lab = Lab(int(sys.argv[2]), "768m", name=f"copies-{seed}")
+    os.mkdir(root := f"{lab.mem}/snapshots")
+    prepare(lab, root)
     clients = Clients(lab)
     steps = (clients.write, clients.read, clients.name, clients.snapshot)
     threads = {step.__name__: spawn(clients.repeat, step) for step in steps}
@@ -195,9 +204,7 @@ def main() -> None:
     for name, thread in threads.items():
         thread.join(60)
         clients.hold("O3", not thread.is_alive(), f"the client '{name}' never got its answer")
-    say(dict(clients.checks))
-    print(f"BUG: broken are {sorted(clients.broken)}" if clients.broken else "ok")
-    sys.exit(bool(clients.broken))
+    clients.end()
 
 
 if __name__ == "__main__":

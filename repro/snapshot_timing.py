@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times whole snapshots and restores beside the benchmark's load, and compares the joins meanwhile with those in between.
+"""Times whole snapshots, restores and named cuts beside the benchmark's load, and compares the joins meanwhile with those in between.
 
 The cluster must be running with cutline.snapshot_root, and be loaded by `bench --load-only`. Other options go to `bench`.
 """
@@ -15,6 +15,8 @@ from collections import Counter
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, NamedTuple
+
+from time_named_cuts import QUERIES
 
 CUTLINE = Path(__file__).resolve().parent.parent / "bin/cutline"
 SNAPSHOT = "/_snapshot/timing/whole"
@@ -33,6 +35,7 @@ class Phase(NamedTuple):
 class Cluster:
     def __init__(self, folder: Path) -> None:
         self.nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+        self.notes = ["First and last seconds at each named cut:"]
 
     def send(self, method: str, path: str, body: object = None) -> Any:
         data = None if body is None else json.dumps(body).encode()
@@ -61,6 +64,25 @@ class Cluster:
         sent = stats["total"]["size_in_bytes"] / 1e6 / len(self.nodes)
         sizes = {"quiet": 0, "snapshot": snapshots * sent, "restore": sent * min(3, len(self.nodes)), "delete": 0}
         return [Phase(kind, times[i], times[i + 1], size) for i, (kind, size) in enumerate(sizes.items())]
+
+    def round_of_a_cut(self) -> list[Phase]:
+        """Names a cut, leaves it alone, and then reads it without a pause."""
+        times = [time.time()]
+        self.send("PUT", "/_cuts/timing", {"indices": ["orders", "suppliers"]})
+        time.sleep(QUIET_SECONDS)
+        times.append(time.time())
+        first: dict[str, Any] = {}
+        seconds: dict[str, list[float]] = {}
+        while time.time() < times[1] + QUIET_SECONDS:
+            for name, query in QUERIES.items():
+                began = time.time()
+                rows = self.send("POST", "/_sql", {"query": query, "cut": "timing"})["rows"]
+                seconds.setdefault(name, []).append(time.time() - began)
+                assert first.setdefault(name, rows) == rows, name
+        times.append(time.time())
+        self.send("DELETE", "/_cuts/timing")
+        self.notes.append("; ".join(f"{name} {took[0]:.2f}, {took[-1]:.2f}" for name, took in seconds.items()))
+        return [Phase("cut kept", times[0], times[1], 0), Phase("cut read", times[1], times[2], 0)]
 
 
 def report(phases: list[Phase], samples: Path, origin: float) -> None:
@@ -125,8 +147,11 @@ def main() -> None:
         phases: list[Phase] = []
         with subprocess.Popen(command):
             time.sleep(origin - time.time())
-            while time.time() < origin + options.duration - QUIET_SECONDS:
-                phases += cluster.one_round(options.snapshots)
+            longest = 0.0
+            while (began := time.time()) < origin + options.duration - longest:
+                phases += cluster.one_round(options.snapshots) + cluster.round_of_a_cut()
+                longest = max(longest, time.time() - began)
+        print(*cluster.notes, sep="\n")
         report(phases, samples, origin)
         report_slow_seconds(phases, samples, origin)
 

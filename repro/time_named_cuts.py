@@ -16,6 +16,7 @@ JOIN = "FROM orders o JOIN suppliers s USING (domain)"
 QUERIES = {
     "totals": "SELECT status, count(*), sum(amount_cents) FROM orders GROUP BY 1 ORDER BY 1",
     "join by keys": f"SELECT category, sum(amount_cents) {JOIN} WHERE country = 'DE' AND rating >= 4 GROUP BY 1 ORDER BY 1",
+    "by two columns": f"SELECT count(*) {JOIN} WHERE country = 'DE' AND amount_cents = employees",
     "one buyer": f"SELECT o._id, s.country {JOIN} WHERE buyer_id = 17 ORDER BY 1",
     "newest 100": f"SELECT o._id {JOIN} WHERE country = 'DE' ORDER BY created_at DESC, 1 LIMIT 100",
 }

@@ -4,6 +4,7 @@ import io.cutline.harness.check.faults.Fault;
 import io.cutline.harness.check.faults.Nemesis;
 import io.cutline.harness.check.faults.Step;
 import io.cutline.harness.check.judge.Findings;
+import io.cutline.harness.check.probe.Extra;
 import io.cutline.harness.local.Rig;
 import io.cutline.tools.util.Folders;
 import java.io.IOException;
@@ -121,6 +122,9 @@ public final class CheckCommand implements Callable<Integer> {
         List<Step> plan = plan(random);
         Set<Rig.Part> parts =
                 plan.stream().flatMap(step -> step.fault().needs().stream()).collect(Collectors.toSet());
+        if (load.extras.contains(Extra.SNAPSHOTS)) {
+            properties.putIfAbsent("cutline.snapshot_root", folder.toString());
+        }
         try (var rig = new Rig(new Rig.Settings(nodes, folder, basePort, heap, Optional.empty(), properties, parts))) {
             return new Run(rig.cluster().nodes(), load, seed, folder)
                     .under((notebook, awaitRecovery, readAllThrough) -> new Nemesis(

@@ -60,7 +60,7 @@ final class LoadOptions {
             paramLabel = "NAME",
             showDefaultValue = Visibility.NEVER,
             description =
-                    "More clients, which run beside the faults: transactions, cursors, versions, schema, tools, lines, cuts.")
+                    "More clients, which run beside the faults: transactions, cursors, versions, schema, tools, lines, cuts, snapshots.")
     List<Extra> extras = new ArrayList<>();
 
     @Option(

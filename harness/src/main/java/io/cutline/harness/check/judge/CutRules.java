@@ -88,14 +88,14 @@ record CutRules(Events events, Ledger ledger, Timelines timelines, Findings find
                 .forEach((name, reads) -> {
                     Event.NamedRead first = reads.getFirst();
                     findings.check(
-                            Promise.NAMED_CUTS,
+                            first.promise(),
                             "cuts",
                             timelines
                                     .missing(first.cut(), Moment.ACKNOWLEDGED, first.askedFor())
                                     .map(write -> name + " lacks " + Timelines.describe(write)));
                     Set<Version> right = ledger.at(first.cut());
                     reads.forEach(read -> findings.check(
-                            Promise.NAMED_CUTS,
+                            first.promise(),
                             "answers",
                             read.cut().equals(first.cut())
                                     && read.rows().size() == right.size()

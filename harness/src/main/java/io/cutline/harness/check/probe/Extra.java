@@ -15,5 +15,7 @@ public enum Extra {
     /** Orders with nested lines and exact totals are rewritten, and joined to their lines. */
     LINES,
     /** Cuts are named, read and deleted, and some are kept through every fault. */
-    CUTS
+    CUTS,
+    /** Snapshots are made, restored, read and deleted. It needs {@code cutline.snapshot_root}. */
+    SNAPSHOTS
 }

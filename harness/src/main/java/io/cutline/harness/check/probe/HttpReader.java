@@ -120,7 +120,7 @@ record HttpReader(Reads reads, int node, RestClient rest, Notebook notebook, Ran
         };
     }
 
-    private static List<String> texts(JsonNode row) {
+    static List<String> texts(JsonNode row) {
         return row.valueStream().map(cell -> cell.asText(null)).toList();
     }
 

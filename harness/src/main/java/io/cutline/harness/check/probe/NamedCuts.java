@@ -75,6 +75,7 @@ final class NamedCuts implements Runnable {
             Reads.Reply reply = reads.ask(statement, Reads.BOTH, node);
             Cut cut = reply.cut();
             notebook.add(new Event.NamedRead(
+                    Promise.NAMED_CUTS,
                     reply.span(),
                     name.text(),
                     name.sent(),

@@ -69,6 +69,9 @@ public final class Probes {
         if (extras.contains(Extra.LINES)) {
             LineItems.createIndex(nodes.getFirst().rest(), shards);
         }
+        if (extras.contains(Extra.SNAPSHOTS)) {
+            Snapshots.createRepository(nodes.getFirst().rest());
+        }
         if (extras.contains(Extra.VERSIONS)) {
             ExternalVersions.createIndex(nodes.getFirst().rest(), shards);
         }
@@ -98,6 +101,7 @@ public final class Probes {
                     case VERSIONS -> clients.add(new ExternalVersions(this, nodes, notebook, random));
                     case LINES -> clients.add(new LineItems(this, nodes, notebook, random));
                     case CUTS -> clients.add(new NamedCuts(this, nodes, reads, notebook, random));
+                    case SNAPSHOTS -> clients.add(new Snapshots(this, nodes, reads, notebook, random));
                     case SCHEMA -> clients.add(() -> keepMakingIndices(reads, random));
                     case TOOLS -> {} // These are clients for the whole cluster, and no probes.
                 }

@@ -72,11 +72,12 @@ public sealed interface Event {
     }
 
     /**
-     * An answered query for all the documents at a named cut.
+     * An answered query for all the documents at a named cut, or in the indices that a snapshot was restored as.
      *
      * @param askedFor when the request to make it was sent
      */
-    record NamedRead(Span span, String name, long askedFor, Position cut, List<Version> rows) implements Event {}
+    record NamedRead(Promise promise, Span span, String name, long askedFor, Position cut, List<Version> rows)
+            implements Event {}
 
     record FailedRead(Span span, Mode mode, String error) implements Event {}
 

@@ -23,6 +23,7 @@ public enum Promise {
     WAIT_FOR("refresh=wait_for"),
     REPEATABLE_READ("REPEATABLE READ"),
     NAMED_CUTS("Named cuts"),
+    SNAPSHOTS("Snapshots"),
     LOST_SHARD_IS_NAMED("A lost shard is named"),
     SCHEMA("Indices and mappings"),
     TOOLS("Tools move data whole"),

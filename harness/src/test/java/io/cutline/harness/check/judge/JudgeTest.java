@@ -82,6 +82,7 @@ class JudgeTest {
             join(73_000, 100, 100),
             new Event.Bulk(span(73_000), 100, true),
             named(450, cut(1, 0), A2, B1),
+            restored(450, cut(1, 0), A2, B1),
             new Event.Trial(Promise.SCHEMA, "new indices", 1, List.of()),
             new Event.Trial(Promise.TOOLS, "loads", 1, List.of()),
             new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
@@ -98,6 +99,8 @@ class JudgeTest {
                 lie(Promise.NAMED_CUTS, "a merge has dropped a row", named(450, cut(1, 0), A2)),
                 lie(Promise.NAMED_CUTS, "a name has moved", named(450, cut(0, 0), A1, B1)),
                 lie(Promise.NAMED_CUTS, "it lacks an earlier write", named(460, cut(0, 0), A1, B1)),
+                lie(Promise.SNAPSHOTS, "a restore did not rewind", restored(305, cut(0, 0), A2, B1)),
+                lie(Promise.SNAPSHOTS, "it lacks an earlier write", restored(460, cut(0, 0), A1, B1)),
                 lie(Promise.EXACT, "a row is missing", read(450, Mode.REFRESH, cut(1, 0), 100, A2)),
                 lie(Promise.EXACT, "a row comes twice", read(450, Mode.REFRESH, cut(1, 0), 100, A2, B1, B1)),
                 lie(Promise.EXACT, "a row is from past the cut", read(305, Mode.REFRESH, cut(0, 0), 100, A2, B1)),
@@ -312,6 +315,12 @@ class JudgeTest {
     }
 
     private static Event named(long askedFor, Position cut, Version... rows) {
-        return new Event.NamedRead(span(9_000), "at " + askedFor, nanos(askedFor), cut, List.of(rows));
+        return new Event.NamedRead(
+                Promise.NAMED_CUTS, span(9_000), "at " + askedFor, nanos(askedFor), cut, List.of(rows));
+    }
+
+    private static Event restored(long askedFor, Position cut, Version... rows) {
+        return new Event.NamedRead(
+                Promise.SNAPSHOTS, span(9_000), "of " + askedFor, nanos(askedFor), cut, List.of(rows));
     }
 }
