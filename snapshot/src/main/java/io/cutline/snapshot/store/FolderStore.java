@@ -113,6 +113,9 @@ record FolderStore(Path folder) implements BlobStore {
         Files.deleteIfExists(file);
         if (Path.of(key).getNameCount() > 2) {
             IOUtils.deleteFilesIgnoringExceptions(file.getParent());
+        } else if (Files.isDirectory(file.getParent())) {
+            // A piece that comes back is only garbage, but a snapshot's name must not.
+            IOUtils.fsync(file.getParent(), true);
         }
     }
 
