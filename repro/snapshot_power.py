@@ -4,6 +4,7 @@ Syncs are slow, and the power fails as soon as the files show that a step has be
 every SUCCESS must restore to exactly the writes of its cut, and no other may be restored. Needs what promise_lab.py does.
 """
 
+import glob
 import itertools
 import sys
 import time
@@ -27,17 +28,19 @@ def renaming(index: str) -> dict[str, str]:
     return {"rename_pattern": ".+", "rename_replacement": index}
 
 
-def changes(folder: Path, pattern: str, files: int = 1) -> Callable[[], bool]:
-    """Tells whether so many such files have come or gone since this call."""
-    before = set(folder.glob(pattern))
+def found(folder: Path, pattern: str) -> set[str]:
+    return set(glob.glob(pattern, root_dir=folder))
 
-    def has_changed() -> bool:
-        try:
-            return len(before ^ set(folder.glob(pattern))) >= files
-        except FileNotFoundError:
-            return False
 
-    return has_changed
+def appears(folder: Path, pattern: str, files: int = 1) -> Callable[[], bool]:
+    """Tells whether so many such files have come since this call."""
+    before = found(folder, pattern)
+    return lambda: len(found(folder, pattern) - before) >= files
+
+
+def vanishes(folder: Path, pattern: str) -> Callable[[], bool]:
+    before = found(folder, pattern)
+    return lambda: bool(before - found(folder, pattern))
 
 
 class Story:
@@ -57,6 +60,9 @@ class Story:
         request = spawn(lambda: replies.append(self.clients.call(method, f"/_snapshot/r/{path}", body)))
         while request.is_alive() and not has_begun():
             time.sleep(0.001)
+        if has_begun is not never and not request.is_alive():
+            print(f"could not stage: {step} was not seen")
+            sys.exit(2)
         lab.power_off(REPOSITORY_DISK, *lab.nodes)
         request.join()
         say(f"power lost at {step} of {method} {path}, which got {replies[0][0]}")
@@ -109,23 +115,24 @@ class Story:
             body = {"indices": "orders", "incremental": name == heir}
             _, reply = self.clients.insist("PUT", f"/_snapshot/r/{name}{WAIT}&explain_cut", body)
             self.made[name] = self.clients.state_at(reply["snapshot"]["cut"]["seq_no"]["orders"])
-        acknowledged = self.interrupt(step, changes(self.repository, pattern) if pattern else never, "DELETE", doomed)
+        acknowledged = self.interrupt(step, vanishes(self.repository, pattern) if pattern else never, "DELETE", doomed)
         if snapshot := self.listed().get(doomed):
             self.clients.hold("O31", not acknowledged and snapshot["state"] == "SUCCESS", f"{doomed} is back")
             self.try_restoring(doomed)
         self.try_restoring(heir)
 
     def tell(self) -> None:
-        self.make("the draft of its name", changes(self.repository, "snapshots/*.part"))
-        self.make("its name", changes(self.repository, "snapshots/*[!t]"))
-        self.make("the draft of a piece", changes(self.repository, "data/*/*.part"))
-        self.make("the sixth piece", changes(self.repository, PIECES, 6))
-        self.make("the draft of its end", changes(self.repository, "data/*/ended*.part"))
-        self.make("its end", changes(self.repository, "data/*/ended"))
+        self.make("the draft of its name", appears(self.repository, "snapshots/*.part"))
+        self.make("its name", appears(self.repository, "snapshots/*[!t]"))
+        self.make("the draft of a piece", appears(self.repository, "data/*/*.part"))
+        self.make("the sixth piece", appears(self.repository, PIECES, 6))
+        self.make("the draft of its end", appears(self.repository, "data/*/ended*.part"))
+        self.make("its end", appears(self.repository, "data/*/ended"))
         self.make("the reply", never)
         groups = Path(self.lab.data(0), "groups")
-        self.restore("the first file", changes(groups, "*/*/*.part/*"))
-        self.restore("the first shard", changes(groups, "*/shards*/[0-9]"))
+        self.restore("the first file", appears(groups, "*/*/*.part/*"))
+        self.restore("the rewind", appears(groups, "*/shards/shard-[0-9].part/segments_*"))
+        self.restore("the first shard", appears(groups, "*/shards/shard-[0-9]"))
         self.restore("the reply", never)
         self.delete("its name", "snapshots/*")
         self.delete("the first piece", PIECES)
