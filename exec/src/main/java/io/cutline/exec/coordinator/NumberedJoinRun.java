@@ -22,6 +22,7 @@ import io.cutline.plan.physical.Step;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +46,9 @@ final class NumberedJoinRun {
     /** A query selects further members early only while it holds less than one part in this many of what it may. */
     private static final int SHARE_BEFORE_EARLY = 8;
 
+    /** The values of fewer members are read sooner than two more rounds could rule any out. */
+    private static final int MANY_MEMBERS = 20_000;
+
     private final NumberedJoin join;
     private final Pipeline pipeline;
     private final PhysicalPlan plan;
@@ -66,7 +70,12 @@ final class NumberedJoinRun {
     /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */
     boolean answer(Context outer, Sink out) {
         return attempt(outer, context -> {
-                    run(selectAll(context), context, out);
+                    run(
+                            sieve().isPresent()
+                                    ? List.of(selectDriver(numbered, observer, context))
+                                    : selectAll(context),
+                            context,
+                            out);
                     return true;
                 })
                 .isPresent();
@@ -79,7 +88,8 @@ final class NumberedJoinRun {
      */
     boolean answerAsPart(Optional<EarlySelection> early, Runnable selected, Context outer, Sink out) {
         return attempt(outer, context -> {
-                    Members members = early.map(EarlySelection::take).orElseGet(() -> select(driver(), context));
+                    Members members = early.map(EarlySelection::take)
+                            .orElseGet(() -> selectDriver(numbered, PipelineRunner.Observer.NONE, context));
                     selected.run();
                     run(List.of(members), context, out);
                     return true;
@@ -112,11 +122,41 @@ final class NumberedJoinRun {
         for (int i = 0; i < all.length; i++) {
             NumberedSide side = sides.get(i);
             all[i] = all[i] == null ? select(side, context) : all[i];
-            if (tableOf(side).steps().stream().allMatch(Step.Project.class::isInstance)) {
-                observer.observe(side.table(), all[i].size(), true);
-            }
+            report(side, all[i], observer);
         }
         return List.of(all);
+    }
+
+    private void report(NumberedSide side, Members members, PipelineRunner.Observer to) {
+        if (tableOf(side).steps().stream().allMatch(Step.Project.class::isInstance)) {
+            to.observe(side.table(), members.size(), true);
+        }
+    }
+
+    private Optional<NumberedJoin> sieve() {
+        return join.ofMembersWithRows()
+                .filter(_ ->
+                        scans.isForced() || plan.tables().get(driver().table()).expectedRows() >= MANY_MEMBERS);
+    }
+
+    /** To ask whether a member has any rows costs a hundredth of reading its values, so where those are many it asks first. */
+    private Members selectDriver(NumberedScans through, PipelineRunner.Observer told, Context context) {
+        Optional<NumberedJoin> sieve = sieve();
+        if (sieve.isEmpty()) {
+            return select(driver(), through, context);
+        }
+        Members all = select(sieve.get().sides().getFirst(), through, context);
+        report(driver(), all, told);
+        var sifting = new NumberedJoinRun(
+                sieve.get(), new Pipeline(sieve.get().scan(), List.of()), plan, through.scans(), observer);
+        int[] places = BitSet.valueOf(sifting.matched(all, context)).stream().toArray();
+        Pipeline.Scan origin = wholeOriginOf(driver());
+        return through.fetch(origin, driver().key(), all.numbersAt(places), new Pipeline(origin, List.of()), context);
+    }
+
+    private static Pipeline.Scan wholeOriginOf(NumberedSide side) {
+        Pipeline.Scan origin = side.origin();
+        return new Pipeline.Scan(origin.index(), origin.spec(), origin.keys(), origin.estimate(), Optional.empty());
     }
 
     Members select(NumberedSide side, Context context) {
@@ -128,15 +168,15 @@ final class NumberedJoinRun {
         long spareBytes = scans.coordinator().settings().spill().aboveBytes() / SHARE_BEFORE_EARLY;
         return CpuScheduler.currentTask()
                 .filter(_ -> scans.memory().used() < spareBytes)
-                .map(task -> new EarlySelection(scans, task, (through, context) -> select(driver(), through, context)));
+                .map(task -> new EarlySelection(
+                        scans,
+                        task,
+                        (through, context) -> selectDriver(through, PipelineRunner.Observer.NONE, context)));
     }
 
     private Members select(NumberedSide side, NumberedScans through, Context context) {
-        Pipeline.Scan origin = side.origin();
-        var whole =
-                new Pipeline.Scan(origin.index(), origin.spec(), origin.keys(), origin.estimate(), Optional.empty());
-        var asked = new ByNumbers.Select(side.key(), origin.extent().map(Pipeline.Shards.class::cast));
-        Members members = through.select(whole, asked, tableOf(side), context);
+        var asked = new ByNumbers.Select(side.key(), side.origin().extent().map(Pipeline.Shards.class::cast));
+        Members members = through.select(wholeOriginOf(side), asked, tableOf(side), context);
         int tags = members.values().rows();
         boolean pays =
                 tags <= MOST_COMPARED_TAGS && (scans.isForced() || tags <= members.size() / MEMBERS_PER_COMPARED_TAG);
@@ -191,7 +231,8 @@ final class NumberedJoinRun {
         return rows;
     }
 
-    private void emitExisting(NumberedJoin.Existence existence, Members members, Context context, Sink out) {
+    /** For a join that asks only for existence, a bit for each place that has rows. */
+    private long[] matched(Members members, Context context) {
         context.memory().add(members.size() / Byte.SIZE);
         long[] matched = new long[Math.ceilDiv(members.size(), Long.SIZE)];
         scan(join.sides(), List.of(members), join.steps(), context, words -> {
@@ -202,6 +243,11 @@ final class NumberedJoinRun {
             }
             return true;
         });
+        return matched;
+    }
+
+    private void emitExisting(NumberedJoin.Existence existence, Members members, Context context, Sink out) {
+        long[] matched = matched(members, context);
         Sink sink = context.open(existence.steps(), out);
         members.emitByPlace(word -> existence.keepsMatched() ? matched[word] : ~matched[word], context, sink);
         sink.finish();

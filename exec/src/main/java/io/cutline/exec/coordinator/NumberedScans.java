@@ -67,6 +67,10 @@ final class NumberedScans {
         }
     }
 
+    Scans scans() {
+        return scans;
+    }
+
     ScanReport remember(ScanReport report) {
         reports.add(report);
         return report;

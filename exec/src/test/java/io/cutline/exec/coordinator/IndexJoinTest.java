@@ -292,6 +292,20 @@ class IndexJoinTest {
         }
     }
 
+    @Test
+    void anExportReadsOnlyTheSuppliersThatHaveOrders() throws IOException {
+        cluster = new TestCluster(folder, TestCluster.SETTINGS.with(KeyNumbering.ON), ProjectionMode.ON);
+        load("suppliers", SUPPLIERS, IndexJoinTest::keyOfSupplier);
+        load("orders", ORDERS, order -> order < 10 ? order : SUPPLIERS + order);
+        try (Execution execution = cluster.start("n3", join(Kind.INNER, ALL_ORDERS, scan("suppliers", WANTED)))) {
+            assertThat(TestCluster.rows(execution))
+                    .hasSize(20)
+                    .doesNotHaveDuplicates()
+                    .allMatch(row -> row.get(0).equals(row.get(2)) && row.get(1).equals((long) row.get(3) % KEYS));
+            assertThat(execution.stats().bytesShipped()).isLessThan(5L * WANTED);
+        }
+    }
+
     private void joinOnEveryNode() {
         for (String node : TestCluster.NODES) {
             try (Execution join = cluster.start(node, count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)))) {

@@ -6,6 +6,7 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ScanSpec;
+import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.numbering.Numberings;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,6 +64,25 @@ public record NumberedJoin(
 
     public boolean numbers(int table) {
         return sides.stream().anyMatch(side -> side.table() == table);
+    }
+
+    /** A join that finds which members have any rows, if this one would read the key of each, and has no use for the others. */
+    public Optional<NumberedJoin> ofMembersWithRows() {
+        NumberedSide side = sides.getFirst();
+        if (sides.size() > 1
+                || !side.spelled()
+                || side.byPlace()
+                || !scan.keys().isEmpty()
+                || !side.origin().keys().isEmpty()
+                || (streams && steps.stream().anyMatch(Step.Limit.class::isInstance))) {
+            return Optional.empty();
+        }
+        return Optional.of(new NumberedJoin(
+                scan.giving(List.of(side.column())),
+                List.of(new Step.DistinctPlaces(0, true, false)),
+                List.of(side.placesOnly(IndexJoin.Match.MEMBER_ONCE)),
+                false,
+                Optional.of(new Existence(true, List.of()))));
     }
 
     /** Empty unless that is possible, and likely to pay. */

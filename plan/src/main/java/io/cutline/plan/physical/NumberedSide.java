@@ -45,8 +45,12 @@ public record NumberedSide(
 
     /** The same members, by place and with no values. */
     public NumberedSide placesOnly() {
+        return placesOnly(match);
+    }
+
+    NumberedSide placesOnly(IndexJoin.Match how) {
         return new NumberedSide(
-                table, column, match, true, key, origin.giving(List.of()), false, List.of(), List.of(), 0);
+                table, column, how, true, key, origin.giving(List.of()), false, List.of(), List.of(), 0);
     }
 
     public List<Type> valueTypes() {
