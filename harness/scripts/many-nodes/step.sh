@@ -28,6 +28,7 @@ coordinators=0       # clients connect to so many servers, those after the seeds
 fronts=()            # or to these
 empty=0              # the first so many servers hold no data
 head_start=0         # seconds that the seeds get to start and compile, before the other servers call on them
+starts_per_second=20 # of those others
 load_options=()      # for `bench --load-only`, such as --groups
 bench_options=()     # for the run, such as --join-rate
 checks=(--check-writes --check-all --check-seconds 10)
@@ -185,7 +186,7 @@ load() {
 
 start() {
   echo "${hosts[$1]}" > "$results/name"
-  if (($1 >= seeds)); then sleep "$head_start"; fi
+  if (($1 >= seeds)); then sleep $((head_start + $1 / starts_per_second)); fi
   start_node "$1"
   sample_cpu >> "$work/cpu" 2> /dev/null &
 }
