@@ -70,7 +70,7 @@ class Story:
             lab.disk[node].set()
             lab.start(node)
         if lab.green() is None:
-            print(f"BUG: the cluster does not recover: {lab.trouble}")
+            print("BUG: the cluster does not recover:", self.clients.call("GET", "/_cluster/health"))
             sys.exit(1)
         return bool(replies[0][0] == 200)
 
