@@ -92,7 +92,8 @@ public final class Probes {
             clients.add(new HttpReader(reads, node, nodes.get(node).rest(), notebook, seeds.split()));
         }
         for (Extra extra : extras) {
-            for (int node = 0; node < nodes.size(); node++) {
+            // Health is red during a restore, so with more such clients it would seldom be green.
+            for (int node = 0; node < (extra == Extra.SNAPSHOTS ? 1 : nodes.size()); node++) {
                 RandomGenerator random = seeds.split();
                 switch (extra) {
                     case TRANSACTIONS ->
