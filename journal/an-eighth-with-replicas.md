@@ -66,7 +66,7 @@ We did not go on to the whole. The eighth went well only at its end, and there i
 - An export gave 0.64 million rows a second, where the aim is 3.
 - On one machine, `slice` on four nodes of six cores was overloaded after a restart at fd5eced9, in two runs of three, and in none at cdba7ad3. A node of five cores collapsed after the supplier changes too.
   d02d024a rewrites slabs that lag sooner. Neither case was run again, and nobody bisected the first.
-- A stall of 1.3 s on efd1de42 has no explanation. On `slice`, a join by two columns at a named cut ran for over 45 s, against 0.3 s at the newest cut.
+- A stall of 1.3 s on efd1de42 has no explanation. On `slice`, a join by two columns at a named cut ran for over 45 s, against 0.3 s at the newest cut. [Its key had no codes](named-cuts.md#a-join-key-does-not-fit).
 
 ### Wrong guesses
 

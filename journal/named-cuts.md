@@ -63,6 +63,32 @@ A merge passes over its segment once more for each pin that it archives for. Spl
 `repro/time_named_cuts.py` ran on the profile `small`, with three cold nodes on three busy cores. Medians of nine: naming 640 ms, listing 48 and deleting 190. Naming an earlier cut took 940, once.
 Its four queries took 37 to 60 ms at the named cut, and 40 to 62 at the newest. The effect of a named cut on other queries' p99 was not measured.
 
+## A join key does not fit
+
+On `slice`, a join by two columns ran for over 45 s at a named cut, and 0.3 s at the newest. The two columns were a false lead: an ordinary `spend` took 12 s. The dictionary of 3.75 million domains did not fit the cache, so the key had no codes.
+Each batch of 65,000 keys then decoded every keyword of every segment, and the slow join merely had seven batches. The full dictionary also kept out the small ones.
+
+| option | |
+| --- | --- |
+| A larger cache, or the node's own dictionary | It takes the join index's room, and 60 million domains would still not fit. Not built. |
+| Always a Bloom filter, for one pass | Workers could no longer join, and would return every matching row. Not built. |
+| **Each row's hash in place of its code** (`KeywordHashes`) | Chosen. Four bytes a row. Only the rows that pass are spelled, and `Spellings` remembers the last ones. |
+
+Seconds for a query that is asked again, on one untrained node with three cores and a heap of 4 GB. One run each, and every answer agreed with the newest cut's.
+
+| each row adds to the one before | `spend` | by two columns | one buyer |
+| --- | ---: | ---: | ---: |
+| 10d010e9 | 12.1 | 42.0 | 1.0 |
+| hashes, and no postings for large segments | 0.7, and 8.5 after other queries | 22.6 | 0.11 |
+| a large dictionary goes before any column does | 3.9 to 6.2 | 6.7, and 21.9 after other queries | 0.13 |
+| what the running query asks for goes last, and dense reads decode a segment's keywords once | 2.1 to 4.1 | 6.4 | 0.07 |
+
+The suppliers' dictionary did fit, and squeezed the hashes out. Then a cache that counts idleness in minutes kept the last query's columns. The first `spend` takes 10.6 s, from 15.7.
+Builds for a named cut also give way to other queries, which those of the node's own cache cannot, since they hold a monitor.
+
+**Still slow.** Joining all orders to all suppliers takes 55 s, since 16 million partial sums go to the coordinator by their text.
+A node with 250 million orders needs 1 GB for the hashes alone, and builds whatever does not fit again for each batch of keys. By arithmetic that is minutes for 2 million keys. It was not run.
+
 ## What the checks found
 
 - After the scans, the benchmark's heap stayed 270 MB higher. An evicted column still referred to its field, and so to its dictionary. The second cache now leaves the parts altogether.

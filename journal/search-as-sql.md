@@ -102,4 +102,17 @@ Testing an `OR` twice might have slowed one that passes every row. It took 147 t
 ## The retry after 429
 
 24 deletes at once, with batches of 5 MB, never filled the leader's 64 MB, on one index or on 24. So it was run by hand on a node whose `WriteGate` was changed to refuse two calls of deletes in five.
-Exactly the matches were deleted and counted, with `max_docs` too. No test has it.
+Exactly the matches were deleted and counted, with `max_docs` too.
+`DeleterTest` now has the retries. Those of the last batch could not be cancelled, because a statement ended with its last row. A result can now outlast its rows, so every pause is part of the statement.
+
+## Expiry on shards of the real size
+
+`slice` on one untrained node with three cores and no replicas, once. A client wrote and looked up single documents meanwhile.
+
+| | deleted | seconds | of them in pauses | a write's median and p99, ms | a look-up's p99 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before | | | | 18, 24 | 15 |
+| the oldest month | 1,401,192 | 45.7 | 11.4 | 29, 44 | 19 |
+| two more weeks, `scroll_size=10000` | 633,080 | 4.7 | 0.7 | 35, 86 | 29 |
+
+The counts were exact. A batch is one round trip and a held reply, so the default gives 31,000 a second, or 9 million before `statement_timeout`. Harborline's day has 5.5 million orders.

@@ -32,6 +32,13 @@ A snapshot names those that it will borrow from, and then looks whether they sti
 
 Files are cut into pieces of 8 MB. That does without multipart uploads and their litter, and a sync for each piece keeps dirty pages from piling up before the logs'.
 
+## Losing power
+
+`repro/snapshot_power.py` gives the repository a disk of its own, and cuts the power of that and of all nodes as soon as the files show that a step has begun. The earlier checks had kept the repository in memory.
+Its first run found that a deletion was never synced, so a snapshot came back after its `DELETE` had been acknowledged. The simulation's store had no such state to lose.
+
+`bin/cutline check --beside snapshots` judges restores by the history of the probes. With a client on each node, restores kept health red, and each recovery took up to two minutes. So it has one.
+
 ## The client
 
 Amazon's SDK without its Netty client is 11 MB, and brings only Apache's HTTP client and reactive-streams from outside. Its `HttpURLConnection` client sets no fixed length, so it would copy each body. MinIO's was not tried.

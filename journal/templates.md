@@ -18,6 +18,16 @@ Its task was run three times on 20,000 records, each time with another of three 
 does by default and warns of at its start. That 409 is what `external` means, so it stays.
 
 **Logstash.** Its template without ECS needs `dynamic_templates`, which are built, and a `geo_point`, which in a template is no column.
-That for ECS has some 1,100 fields, and does not say which are arrays. To accept it would turn one refusal at the start into a dropped event for each that has `tags`.
+That for ECS, which is its default, has some 1,100 fields, and does not say which are arrays. It was refused at first, and Logstash then drops every event of a new index.
+
+| option | |
+| --- | --- |
+| Raise the limit of 1,000 fields | Old log entries replay by that limit, and every event with `tags` would be dropped, since that is an array. Not built. |
+| Ignore its fields, and go by first values | `user.id` would be a `long` after `1000`, and refuse `S-1-5`. Not built. |
+| **Turn its fields into `dynamic_templates`** | Chosen. Each gets its declared type when a document first has it, and is an array if that value is one. Nothing new is stored. |
+
+The rules take 31,610 characters, and travel with each call of a write, as the fields would have. `date_detection: false` becomes rules too. Its outermost objects stay declared, or one `"host": "a"` would shut out `host.name` for a day.
+Its own files, in the legacy form and the present one, were accepted, and 726 made-up events in the shapes of Beats and its filters were all saved. Logstash itself was not run.
+An array in a field whose first value was none still gets 400, as in any dynamic index.
 
 **Not done.** Arrays in a sink's records need a template.
