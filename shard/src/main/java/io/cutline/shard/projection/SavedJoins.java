@@ -1,7 +1,10 @@
 package io.cutline.shard.projection;
 
+import com.google.common.collect.Sets;
 import io.cutline.core.cpu.Deferrable;
 import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.numbering.NumberingName;
+import io.cutline.shard.slab.LearntNumbers;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +39,11 @@ final class SavedJoins implements AutoCloseable {
 
     /** New columns and shards come in bursts. */
     private static final int TICKS_AFTER_CHANGE = 5;
+
+    /** A wave has renumbered more than one slab in this many. */
+    private static final int WAVE_SHARE = 4;
+
+    private static final int TICKS_AFTER_WAVE = 30;
 
     /** How long saved rows wait for one more of their shards to open. Without rows, a late shard loses little. */
     private static final int TICKS_FOR_NEXT_SHARD = 30;
@@ -158,6 +166,9 @@ final class SavedJoins implements AutoCloseable {
         private long changedAtTick;
         private Object shape = Set.of();
         private Object savedShape = Set.of();
+        private Set<NumberingName> epochs = Set.of();
+        private Set<NumberingName> savedEpochs = Set.of();
+        private long renumberedAtTick;
         private Object savedProgress;
 
         OfIndex(UUID index, State state) {
@@ -271,6 +282,7 @@ final class SavedJoins implements AutoCloseable {
         /** Unless rows had to be copied from the shards again, the files will do until the next save is due. */
         private synchronized void noteRestored(boolean whole) {
             savedShape = whole ? shapeOf(projections.joinIndicesOf(index)) : savedShape;
+            savedEpochs = epochsOf(projections.joinIndicesOf(index));
         }
 
         /** It changes whenever rows are copied from a shard, and with each further join. */
@@ -307,15 +319,36 @@ final class SavedJoins implements AutoCloseable {
                     + demands.stream()
                             .mapToLong(demand -> demand.learner.progress())
                             .sum();
-            boolean due = (!shape.equals(savedShape) && workshop.tick() - changedAtTick >= TICKS_AFTER_CHANGE)
+            boolean due = hasLeftSavedEpochs(demands)
+                    || (!shape.equals(savedShape) && workshop.tick() - changedAtTick >= TICKS_AFTER_CHANGE)
                     || (!Objects.equals(progress, savedProgress)
                             && workshop.tick() - savedAtTick >= TICKS_BETWEEN_SAVES);
             if (due && membersOf(demands).findAny().isPresent()) {
                 savedShape = shape;
+                savedEpochs = epochs;
                 savedProgress = progress;
                 savedAtTick = workshop.tick();
                 start(State.SAVING, saver, () -> save(demands, isLarge(), SavedJoins.this::checkpoint));
             }
+        }
+
+        /** Whether a wave of renumbering has passed. A start would then have to learn those keys, and rewrite those slabs, under load. */
+        private boolean hasLeftSavedEpochs(List<Demand> demands) {
+            Set<NumberingName> now = epochsOf(demands);
+            renumberedAtTick = now.equals(epochs) ? renumberedAtTick : workshop.tick();
+            epochs = now;
+            return isLarge()
+                    && WAVE_SHARE * Sets.difference(now, savedEpochs).size() > now.size()
+                    && workshop.tick() - renumberedAtTick >= TICKS_AFTER_WAVE;
+        }
+
+        private static Set<NumberingName> epochsOf(List<Demand> demands) {
+            return demands.stream()
+                    .flatMap(demand -> demand.keeper.projection().stream())
+                    .flatMap(kept -> kept.slabs().homes().layout().stream())
+                    .filter(Objects::nonNull)
+                    .map(LearntNumbers::name)
+                    .collect(Collectors.toSet());
         }
 
         /** The rows of a small one are worth saving only if few writes follow, which is known only at a stop. */

@@ -69,6 +69,22 @@ class SavedJoinIndexTest {
     }
 
     @Test
+    void aStartSoonAfterAWaveOfRenumberingHasTheNewEpochs() throws IOException {
+        try (JoinedShards node = saved()) {
+            IntStream.range(0, 3).forEach(shard -> node.origin.renumber(shard, _ -> true));
+            node.origin.endOldEpochs();
+            node.awaitAnswer(node.everything());
+            node.pass(40);
+            node.close();
+            node.origin.setDown(true);
+
+            start(node);
+
+            assertThat(node.answers(node.everything())).isTrue();
+        }
+    }
+
+    @Test
     void aCrashLosesNoWriteThatWasSaved() throws IOException {
         try (JoinedShards node = saved()) {
             node.put(0, ROWS, _ -> "k1");
