@@ -61,6 +61,8 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Scanning the join index for less](join-index-scan.md)
 - [Saving join indices](join-index-files.md)
 - [What changes between two sets of replicas and sixteen](sixteen-sets.md)
+- [A buyer with a million orders, and an export of suppliers with none](large-located-joins.md)
+- [Changing a slab's epoch while joins run](changing-epochs-under-load.md)
 - [The first joins after a load, and small joins by numbers](first-joins.md)
 
 ## Running queries

@@ -98,3 +98,11 @@ do, until 5 s after a node is listed as down, and while any voter that is listed
 
 It also showed that a stopping node got its groups back. It had handed them over and was writing its last checkpoint, which under load took longer than the 5 s
 after which a steady node is preferred again. A copy now reports that it is stopping. Only the check shows either case; neither has a test of its own.
+
+## Room on the disks
+
+The planner counted replicas, and knew nothing of bytes. At the real size a replica takes 1.7 GB and a node may have 2 free, so one lost node could have filled the disks of others.
+Every ten seconds a node measures its free space and its replicas of over 16 MB, and its polls carry that. A replica goes only where the largest of its copies fits, beside those that are on their way or not yet reported.
+Saved join indices count as room, since they are deleted when the disk fills. `RoomsTest` stages it on the planner. It has not been run on real full disks.
+
+Keeping the sizes in the metadata would have made a log entry of each. Letting a node refuse a replica would have left the planner choosing that node again. A new index is still placed by counts alone, and health does not say that a rebuild waits for room.

@@ -34,7 +34,10 @@ public enum NodeSetting {
     SESSION_CURSORS(Kind.count(1), "1000", "How many named cursors, or portals, a session may have open."),
     QUERY_SPILL(Kind.BYTES, "32gb", "What one query may have on a node's disk."),
     SPILL_LEAVES_FREE(Kind.BYTES, "1gb", "A query fails rather than leave the shards less room on disk than this."),
-    TASK_ROWS(Kind.count(1), "250000", "A build side of twice as many rows may be divided among nodes."),
+    TASK_ROWS(
+            Kind.count(1),
+            "250000",
+            "A build side of twice as many rows may be divided among nodes, or of a sixteenth as many if a join index finds its keys."),
     TREE_ABOVE(Kind.count(1), "48", "A scan of more groups than this, on more nodes than this, goes through relays."),
     FAN_OUT(
             Kind.count(2),
