@@ -1,7 +1,7 @@
 package io.cutline.cluster.discovery;
 
 import io.cutline.net.state.NodeInfo;
-import io.cutline.net.transport.NettyTransport;
+import io.cutline.net.transport.AddressedTransport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +19,11 @@ final class AddressBook {
     /** A node that has greeted from another address than the listed one. */
     record Dispute(String node, String listed, String claimed) {}
 
-    private final NettyTransport transport;
+    private final AddressedTransport transport;
     private final Map<String, String> claims = new HashMap<>();
     private Map<String, NodeInfo> listed = Map.of();
 
-    AddressBook(NettyTransport transport) {
+    AddressBook(AddressedTransport transport) {
         this.transport = transport;
     }
 

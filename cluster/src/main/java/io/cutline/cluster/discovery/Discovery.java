@@ -1,5 +1,10 @@
 package io.cutline.cluster.discovery;
 
+import io.cutline.net.transport.AddressedTransport;
+import io.cutline.cluster.disk.RosterDisk;
+import io.cutline.core.rpc.Scheduler;
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.core.CutlineException;
@@ -38,9 +43,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Discovery implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Discovery.class);
-    private static final Rpc<Hello, Hello> GREET =
-            Rpc.of("discovery.greet", Rpc.Lane.CONTROL, Hello.class, Hello.class);
-    private static final Duration GREET_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration PAUSE = Duration.ofMillis(200);
     /** A sole voter can check its disk against nobody, so it first listens this long for members that know better. */
     private static final Duration ALONE_AFTER = Duration.ofMillis(1500);
@@ -48,34 +50,31 @@ public final class Discovery implements AutoCloseable {
     private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(10);
     /** Sooner for a node with an empty folder, since an operator may have to act. */
     private static final Duration FIRST_COMPLAINT_IF_EMPTY = Duration.ofSeconds(2);
-    /** Of a long list of seeds only so many are greeted, except by a node that might be the founder. */
-    private static final int FEW_SEEDS = 7;
 
     private final NodeInfo self;
     private final List<String> seeds;
-    private final NettyTransport transport;
-    private final DataFolder folder;
+    private final AddressedTransport transport;
+    private final RosterDisk folder;
+    private final RandomGenerator random;
+    private final Greeter greeter;
     private final AddressBook addressBook;
     private final RecentGreetings greetings = new RecentGreetings();
     private final Newcomers newcomers = new Newcomers();
     private final GreetingTurns turns;
     private final UUID process = UUID.randomUUID();
-    private final ThreadScheduler thread = new ThreadScheduler("discovery");
-    private final long startNanos = thread.nanoTime();
+    private final Scheduler thread;
+    private final long startNanos;
     private final Map<String, Hello> callers = new ConcurrentHashMap<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
     private final CompletableFuture<Void> inCluster = new CompletableFuture<>();
     /** Kept only in memory, so that no restart and no replica of a disk can found a cluster again. */
     private final AtomicInteger requestsToFound = new AtomicInteger();
-    /** By address, for the seeds whose last greeting failed. */
-    private final Map<String, String> silentSeeds = new ConcurrentHashMap<>();
 
     private volatile Optional<Roster> roster;
     private volatile boolean checked;
     private volatile boolean awaitsConfirmation;
     private volatile Supplier<Optional<String>> leader = Optional::empty;
     private volatile ClusterState lastState = ClusterState.EMPTY;
-    private int nextSeed;
     private boolean metItsCluster;
     private volatile Optional<String> firstSeed = Optional.empty();
     /** Whether this node, at its next start, will have a seed other than itself. */
@@ -88,6 +87,15 @@ public final class Discovery implements AutoCloseable {
     public Discovery(
             NodeInfo self, List<String> seeds, boolean seedsKeptUp, NettyTransport transport, DataFolder folder)
             throws IOException {
+        this(self, seeds, seedsKeptUp, transport, folder, new ThreadScheduler("discovery"), new SplittableRandom());
+    }
+
+    /** @param thread is for this alone, which writes to the disk on it */
+    public Discovery(NodeInfo self, List<String> seeds, boolean seedsKeptUp, AddressedTransport transport, RosterDisk folder, Scheduler thread, RandomGenerator random)
+            throws IOException {
+        this.thread = thread;
+        this.random = random;
+        startNanos = thread.nanoTime();
         this.self = self;
         this.seeds = seeds;
         this.transport = transport;
@@ -96,9 +104,10 @@ public final class Discovery implements AutoCloseable {
         addressBook = new AddressBook(transport);
         roster = folder.readRoster();
         turns = new GreetingTurns(self.name());
+        greeter = new Greeter(transport, thread, seeds, this::hello, () -> Duration.ofSeconds(1));
         complainAtNanos = startNanos + (roster.isEmpty() ? FIRST_COMPLAINT_IF_EMPTY : COMPLAIN_EVERY).toNanos();
         roster.ifPresent(this::join);
-        transport.serve(GREET, (_, caller) -> {
+        transport.serve(Greeter.GREET, (_, caller) -> {
             // Read first, so that no roster which is adopted meanwhile gets past the check.
             Hello own = hello();
             if (caller.roster().isEmpty() && mustStayAlone()) {
@@ -130,18 +139,28 @@ public final class Discovery implements AutoCloseable {
     /** {@code leader} gives the metadata's leader, while this node is in touch with it. */
     public void start(Supplier<Optional<String>> leader) {
         this.leader = leader;
-        thread.repeat(PAUSE, () -> {
-            boolean following =
-                    leader.get().filter(node -> !node.equals(self.name())).isPresent();
-            boolean isItsTurn = turns.next(following, lastState) || votes() || requestsToFound.get() > 0;
-            if (!refused.isDone() && isItsTurn) {
-                if (!following && mayBeOneOfMany()) {
-                    greetOne();
-                } else {
-                    greetRound(following);
-                }
+        thread.execute(this::tick);
+    }
+
+    private void tick() {
+        CompletableFuture.completedFuture(null).thenCompose(_ -> greetIfDue()).whenComplete((_, failure) -> {
+            if (failure != null) {
+                LOG.error("A round of greetings failed", failure);
             }
+            thread.schedule(PAUSE, this::tick);
         });
+    }
+
+    private CompletableFuture<Void> greetIfDue() {
+        boolean following = leader.get().filter(node -> !node.equals(self.name())).isPresent();
+        boolean isItsTurn = turns.next(following, lastState) || votes() || requestsToFound.get() > 0;
+        if (refused.isDone() || !isItsTurn) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (following) {
+            return conclude(new DiscoveryRound(hello(), List.of(), takeCallers()), lastState.version() > 0);
+        }
+        return mayBeOneOfMany() ? greetOne() : greetRound();
     }
 
     /**
@@ -166,7 +185,7 @@ public final class Discovery implements AutoCloseable {
                     if (timeout != null) {
                         throw ErrorCode.UNAVAILABLE.error(
                                 "no cluster was founded in time. Every seed must be up, and be in its own --seeds, and those lists must agree.",
-                                silence());
+                                greeter.silence());
                     }
                     return null;
                 });
@@ -184,15 +203,17 @@ public final class Discovery implements AutoCloseable {
     }
 
     /** Enough for a node that only waits for the voters to elect a leader, or for news of other voters. */
-    private void greetOne() {
+    private CompletableFuture<Void> greetOne() {
         List<String> addresses = Stream.concat(
-                        seeds.stream().limit(FEW_SEEDS), roster.orElseThrow().addresses().values().stream())
+                        seeds.stream().limit(Greeter.FEW_SEEDS), roster.orElseThrow().addresses().values().stream())
                 .distinct()
                 .toList();
-        String address = addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
+        String address = addresses.get(random.nextInt(addresses.size()));
         List<Hello> others = takeCallers();
-        greet(address).join().ifPresent(others::add);
-        actOn(new DiscoveryRound(hello(), List.of(), others));
+        return greeter.greet(List.of(address)).thenCompose(answers -> {
+            answers.get(address).ifPresent(others::add);
+            return actOn(new DiscoveryRound(hello(), List.of(), others));
+        });
     }
 
     private List<Hello> takeCallers() {
@@ -266,23 +287,25 @@ public final class Discovery implements AutoCloseable {
         thread.execute(() -> adopt(Roster.of(state)));
     }
 
-    private void greetRound(boolean following) {
+    private CompletableFuture<Void> greetRound() {
         boolean joined = lastState.version() > 0;
-        Map<String, Optional<Hello>> bySeed = following ? Map.of() : greetSeeds(joined);
-        List<Optional<Hello>> answers = List.copyOf(bySeed.values());
-        List<String> asked = List.copyOf(bySeed.keySet());
-        List<Hello> others = takeCallers();
-        if (!following) {
+        return greeter.greetSeeds(joined).thenCompose(bySeed -> {
+            List<Optional<Hello>> answers = List.copyOf(bySeed.values());
+            List<Hello> others = takeCallers();
             List<String> voters = Stream.concat(
                             Stream.of(hello()),
                             Stream.concat(others.stream(), answers.stream().flatMap(Optional::stream)))
                     .flatMap(Hello::votersAddresses)
-                    .distinct()
-                    .filter(address -> !asked.contains(address))
+                    .filter(address -> !bySeed.containsKey(address))
                     .toList();
-            greet(voters).forEach(answer -> answer.ifPresent(others::add));
-        }
-        DiscoveryRound round = new DiscoveryRound(hello(), answers, others);
+            return greeter.greet(voters).thenCompose(byVoter -> {
+                byVoter.values().forEach(answer -> answer.ifPresent(others::add));
+                return conclude(new DiscoveryRound(hello(), answers, others), joined);
+            });
+        });
+    }
+
+    private CompletableFuture<Void> conclude(DiscoveryRound round, boolean joined) {
         firstSeed = round.firstSeed().or(() -> firstSeed);
         hasOtherSeed = hasOtherSeed || round.hasOtherSeed();
         turns.hear(round);
@@ -290,9 +313,7 @@ public final class Discovery implements AutoCloseable {
             round.refusal().or(() -> needOfSeeds(round)).ifPresent(refused::complete);
             complainOfWaiting();
         }
-        if (!refused.isDone()) {
-            actOn(round);
-        }
+        return refused.isDone() ? CompletableFuture.completedFuture(null) : actOn(round);
     }
 
     /**
@@ -310,30 +331,7 @@ public final class Discovery implements AutoCloseable {
                         "this node is its own only seed, but its cluster has grown. Start it with --seeds=" + list);
     }
 
-    /** The answers of the first few seeds, and of more if this node has yet to join and none of those comes before it. */
-    private Map<String, Optional<Hello>> greetSeeds(boolean joined) {
-        Map<String, Optional<Hello>> answers = new LinkedHashMap<>();
-        List<String> first = seeds.stream().limit(FEW_SEEDS).toList();
-        greetInto(answers, first);
-        if (!joined
-                && answers.values().stream()
-                        .flatMap(Optional::stream)
-                        .noneMatch(seed -> seed.name().compareTo(self.name()) < 0)) {
-            List<String> rest = new ArrayList<>(seeds.subList(first.size(), seeds.size()));
-            // While a seed is silent nobody can found a cluster, and a few more at a time will find one that exists.
-            Collections.rotate(rest, -FEW_SEEDS * nextSeed++);
-            boolean mayFound = answers.values().stream().allMatch(Optional::isPresent);
-            greetInto(answers, mayFound ? rest : rest.stream().limit(FEW_SEEDS).toList());
-        }
-        return answers;
-    }
-
-    private void greetInto(Map<String, Optional<Hello>> answers, List<String> addresses) {
-        Iterator<Optional<Hello>> heard = greet(addresses).iterator();
-        addresses.forEach(address -> answers.put(address, heard.next()));
-    }
-
-    private void actOn(DiscoveryRound round) {
+    private CompletableFuture<Void> actOn(DiscoveryRound round) {
         List<Hello> peers = round.cluster().map(round::peersIn).orElse(List.of());
         metItsCluster = metItsCluster || !peers.isEmpty();
         greetings.hear(peers, thread.nanoTime());
@@ -344,7 +342,10 @@ public final class Discovery implements AutoCloseable {
                 peer.roster().ifPresent(this::adopt);
             }
         }
-        settleDisputes();
+        return settleDisputes().thenRun(() -> foundOrCheck(round));
+    }
+
+    private void foundOrCheck(DiscoveryRound round) {
         round.founding().filter(founded -> hasListenedEnough(founded, round)).ifPresent(founded -> {
             LOG.info(
                     "Founding cluster {} with voters {}",
@@ -364,11 +365,7 @@ public final class Discovery implements AutoCloseable {
     private boolean mayBeAheadOfItsCluster(DiscoveryRound round) {
         boolean mayYetBeRefused =
                 !round.everySeedAnswered() && thread.nanoTime() - startNanos < COMPLAIN_EVERY.toNanos();
-        return !folder.isStamped() && !metItsCluster && (mayYetBeRefused || hasSeedOfOtherVersion());
-    }
-
-    private boolean hasSeedOfOtherVersion() {
-        return silentSeeds.values().stream().anyMatch(why -> why.contains(NettyTransport.OTHER_VERSION));
+        return !folder.isStamped() && !metItsCluster && (mayYetBeRefused || greeter.hasSeedOfOtherVersion());
     }
 
     private void check(DiscoveryRound round) {
@@ -389,16 +386,13 @@ public final class Discovery implements AutoCloseable {
         }
     }
 
-    private void settleDisputes() {
+    private CompletableFuture<Void> settleDisputes() {
         List<AddressBook.Dispute> disputes = addressBook.disputes();
-        Iterator<Optional<Hello>> answers = greet(
-                        disputes.stream().map(AddressBook.Dispute::listed).toList())
-                .iterator();
-        disputes.forEach(dispute -> addressBook.settle(
-                dispute,
-                answers.next()
-                        .filter(answer ->
-                                roster.filter(answer::sharesHistoryWith).isPresent())));
+        return greeter.greet(disputes.stream().map(AddressBook.Dispute::listed).toList())
+                .thenAccept(answers -> disputes.forEach(dispute -> addressBook.settle(
+                        dispute,
+                        answers.get(dispute.listed())
+                                .filter(answer -> roster.filter(answer::sharesHistoryWith).isPresent()))));
     }
 
     /** A roster that names this node alone may be from before the cluster grew, which a silent seed might know. */
@@ -441,24 +435,6 @@ public final class Discovery implements AutoCloseable {
         inCluster.complete(null);
     }
 
-    private List<Optional<Hello>> greet(List<String> addresses) {
-        List<CompletableFuture<Optional<Hello>>> answers =
-                addresses.stream().map(this::greet).toList();
-        return answers.stream().map(CompletableFuture::join).toList();
-    }
-
-    private CompletableFuture<Optional<Hello>> greet(String address) {
-        return transport.callAddress(address, GREET, hello(), GREET_TIMEOUT).handle((answer, failure) -> {
-            if (failure == null) {
-                silentSeeds.remove(address);
-            } else if (seeds.contains(address)) {
-                silentSeeds.put(
-                        address, String.valueOf(CutlineException.of(failure).getMessage()));
-            }
-            return Optional.ofNullable(answer);
-        });
-    }
-
     private void complainOfWaiting() {
         if (thread.nanoTime() - complainAtNanos < 0) {
             return;
@@ -470,30 +446,21 @@ public final class Discovery implements AutoCloseable {
                             + "other nodes, and it will join them. Only if the cluster is new, start every seed and then run, "
                             + "once: cutline admin init --http {}{}",
                     self.http(),
-                    silence());
+                    greeter.silence());
         } else if (awaitsConfirmation) {
             doubt().ifPresent(why -> LOG.warn("Waiting, since {}", why));
-        } else if (!metItsCluster && hasSeedOfOtherVersion()) {
+        } else if (!metItsCluster && greeter.hasSeedOfOtherVersion()) {
             LOG.warn(
                     "This build cannot join the seeds' build. Go back to theirs, or stop every node and start all with one.{}",
-                    silence());
+                    greeter.silence());
         } else if (successors().isEmpty()) {
             LOG.warn(
                     "Still waiting for {}.{}",
                     checked
                             ? "a leader among " + roster.orElseThrow().group().members()
                             : "every seed, since this disk may be from before the cluster grew",
-                    silence());
+                    greeter.silence());
         }
-    }
-
-    /** A line for each of the first few seeds that do not answer, with the reason. */
-    private String silence() {
-        return silentSeeds.values().stream()
-                .sorted()
-                .limit(FEW_SEEDS)
-                .map(reason -> "\n  " + reason)
-                .collect(Collectors.joining());
     }
 
     private Hello hello() {
@@ -516,6 +483,8 @@ public final class Discovery implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        thread.close();
+        if (thread instanceof ThreadScheduler own) {
+            own.close();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.exec.scale;
 
+import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.data.ModelGroups;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.placement.InitialPlacement;
@@ -46,6 +47,9 @@ final class SmallCluster {
     final Map<String, CallingRaft> raftHosts = new HashMap<>();
     private final Map<Integer, SmallNode> nodes = new TreeMap<>();
 
+    /** Whether nodes have to greet the seeds to hear of the voters, and pay for their connections. */
+    boolean discovers;
+
     /** @param folder an empty one */
     SmallCluster(long seed, Shape shape, Path folder) {
         this.shape = shape;
@@ -67,6 +71,44 @@ final class SmallCluster {
             int which = number;
             sim.after(Duration.ofMillis(sim.random().nextInt(3000)), () -> start(which, cold));
         }
+        return awaitAllUp();
+    }
+
+    /** As on real machines: the seeds found the cluster, and all others then start within so long. Gives the time until those had joined. */
+    Duration formByDiscovery(Duration within) {
+        discovers = true;
+        for (int number = 0; number < VOTERS; number++) {
+            machines.get(number).rosterDisk.writeRoster(new Roster(0, voters, Map.of()));
+            start(number, true);
+        }
+        sim.run(Duration.ofSeconds(3));
+        return startFrom(VOTERS, within);
+    }
+
+    /** As after a power cut. */
+    Duration restartAll(Duration within) {
+        nodes.values().forEach(node -> node.process.crash());
+        nodes.clear();
+        return startFrom(0, within);
+    }
+
+    private Duration startFrom(int first, Duration within) {
+        IntStream.range(first, shape.nodes())
+                .forEach(number -> sim.after(Duration.ofNanos(sim.random().nextLong(within.toNanos())), () -> start(number, true)));
+        return await(() -> nodes.size() == shape.nodes()
+                        && nodes.values().stream().allMatch(node -> node.catalog.holdsWriteLease()))
+                .plus(awaitAllUp());
+    }
+
+    List<String> seeds() {
+        return voters.members().stream().map(SmallCluster::addressOf).toList();
+    }
+
+    private static String addressOf(String node) {
+        return node + ":9440";
+    }
+
+    private Duration awaitAllUp() {
         return await(() -> nodes.size() == shape.nodes()
                 && node(VOTERS).state().nodes().values().stream()
                                 .filter(NodeInfo::up)
@@ -124,7 +166,7 @@ final class SmallCluster {
                         machine,
                         new NodeInfo(
                                 machine.name,
-                                machine.name + ":9440",
+                                addressOf(machine.name),
                                 "",
                                 "",
                                 "zone" + number % 3,

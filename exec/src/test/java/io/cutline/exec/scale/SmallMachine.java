@@ -30,6 +30,7 @@ public final class SmallMachine implements SimCore.Tariff {
 
     final String name;
     final Map<UUID, CallingRaft.Disk> disks = new HashMap<>();
+    final ModelRosterDisk rosterDisk = new ModelRosterDisk();
     private final Simulation sim;
     private final SimCore core;
     private final boolean pathsClose;

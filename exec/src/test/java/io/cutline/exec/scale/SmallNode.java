@@ -1,5 +1,7 @@
 package io.cutline.exec.scale;
 
+import io.cutline.cluster.disk.Roster;
+import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.data.ModelGroups;
@@ -46,7 +48,9 @@ final class SmallNode implements Catalog {
         this.machine = machine;
         process = machine.process();
         Simulation sim = cluster.sim;
-        PeerHealth health = new PeerHealth(process, process);
+        Optional<Connections> connections = cluster.discovers ? Optional.of(new Connections(process)) : Optional.empty();
+        Optional<Discovery> discovery = connections.map(transport -> discovery(cluster, self, transport));
+        PeerHealth health = new PeerHealth(connections.isPresent() ? connections.get() : process, process);
         process.tellOfClosures(health::checkIfDead);
         Detours detours = new Detours(health.transport(), process, health, this::state);
         SecondClock secondClock =
@@ -60,13 +64,15 @@ final class SmallNode implements Catalog {
                 detours.withoutPings(),
                 process,
                 secondClock,
-                () -> Optional.of(cluster.voters),
+                () -> discovery.map(own -> own.roster().map(Roster::group)).orElse(Optional.of(cluster.voters)),
                 () -> Duration.ZERO,
                 () -> false,
                 new Keeper());
         catalog.listen(state -> {
             known = cluster.states.computeIfAbsent(state.version(), _ -> state);
             health.see(known);
+            machine.rosterDisk.state = known;
+            discovery.ifPresent(own -> own.update(known));
         });
         CallingRaft raft = new CallingRaft(process, health, sim.random(), machine.disks, cluster.raftHosts);
         // The model of Raft cannot move a replica, so none is rebuilt.
@@ -87,6 +93,15 @@ final class SmallNode implements Catalog {
         scans = new ModelScans(machine, health, this, groups, cluster.shape.branching());
         cuts.start();
         catalog.start(_ -> true, () -> true, health::watch);
+        discovery.ifPresent(own -> own.start(catalog::leader));
+    }
+
+    private Discovery discovery(SmallCluster cluster, NodeInfo self, Connections transport) {
+        try {
+            return new Discovery(self, cluster.seeds(), true, transport, machine.rosterDisk, process, cluster.sim.random());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override
