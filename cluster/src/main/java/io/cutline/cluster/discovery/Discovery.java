@@ -1,5 +1,6 @@
 package io.cutline.cluster.discovery;
 
+import java.util.Collection;
 import io.cutline.net.transport.AddressedTransport;
 import io.cutline.cluster.disk.RosterDisk;
 import io.cutline.core.rpc.Scheduler;
@@ -75,6 +76,7 @@ public final class Discovery implements AutoCloseable {
     private volatile boolean awaitsConfirmation;
     private volatile Supplier<Optional<String>> leader = Optional::empty;
     private volatile ClusterState lastState = ClusterState.EMPTY;
+    private volatile int unlisted;
     private boolean metItsCluster;
     private volatile Optional<String> firstSeed = Optional.empty();
     /** Whether this node, at its next start, will have a seed other than itself. */
@@ -103,8 +105,8 @@ public final class Discovery implements AutoCloseable {
         hasOtherSeed = seedsKeptUp;
         addressBook = new AddressBook(transport);
         roster = folder.readRoster();
-        turns = new GreetingTurns(self.name());
-        greeter = new Greeter(transport, thread, seeds, this::hello, () -> Duration.ofSeconds(1));
+        turns = new GreetingTurns(self.name(), roster.isEmpty());
+        greeter = new Greeter(transport, thread, seeds, this::hello, this::patience);
         complainAtNanos = startNanos + (roster.isEmpty() ? FIRST_COMPLAINT_IF_EMPTY : COMPLAIN_EVERY).toNanos();
         roster.ifPresent(this::join);
         transport.serve(Greeter.GREET, (_, caller) -> {
@@ -136,6 +138,17 @@ public final class Discovery implements AutoCloseable {
                         .isPresent();
     }
 
+    /** Before the start: takes the state that this node's last process stored, which tells how many others may be starting too. */
+    public void recall(ClusterState stored) {
+        turns.recall(stored);
+        unlisted = turns.unlisted(lastState);
+    }
+
+    /** How many nodes may be looking for the metadata's leader, though no state that this one has lists them. */
+    public int unlisted() {
+        return unlisted;
+    }
+
     /** {@code leader} gives the metadata's leader, while this node is in touch with it. */
     public void start(Supplier<Optional<String>> leader) {
         this.leader = leader;
@@ -153,7 +166,7 @@ public final class Discovery implements AutoCloseable {
 
     private CompletableFuture<Void> greetIfDue() {
         boolean following = leader.get().filter(node -> !node.equals(self.name())).isPresent();
-        boolean isItsTurn = turns.next(following, lastState) || votes() || requestsToFound.get() > 0;
+        boolean isItsTurn = turns.next(following, lastState) || isNeeded();
         if (refused.isDone() || !isItsTurn) {
             return CompletableFuture.completedFuture(null);
         }
@@ -191,6 +204,20 @@ public final class Discovery implements AutoCloseable {
                 });
     }
 
+    /** Such a node never waits for a turn. */
+    private boolean isNeeded() {
+        return votes() || requestsToFound.get() > 0;
+    }
+
+    private Duration patience() {
+        return isNeeded() ? GreetingTurns.USUAL_PATIENCE : turns.patience(lastState);
+    }
+
+    private void noteSilence(Collection<Optional<Hello>> answers, long sentNanos) {
+        turns.greeted(answers.stream().noneMatch(Optional::isPresent)
+                && thread.nanoTime() - sentNanos > GreetingTurns.USUAL_PATIENCE.toNanos() * 9 / 10);
+    }
+
     private boolean votes() {
         return roster.filter(known -> known.group().isOn(self.name())).isPresent();
     }
@@ -210,7 +237,10 @@ public final class Discovery implements AutoCloseable {
                 .toList();
         String address = addresses.get(random.nextInt(addresses.size()));
         List<Hello> others = takeCallers();
+        long sentNanos = thread.nanoTime();
         return greeter.greet(List.of(address)).thenCompose(answers -> {
+            noteSilence(answers.values(), sentNanos);
+            answers.get(address).ifPresent(turns::hear);
             answers.get(address).ifPresent(others::add);
             return actOn(new DiscoveryRound(hello(), List.of(), others));
         });
@@ -289,7 +319,9 @@ public final class Discovery implements AutoCloseable {
 
     private CompletableFuture<Void> greetRound() {
         boolean joined = lastState.version() > 0;
+        long sentNanos = thread.nanoTime();
         return greeter.greetSeeds(joined).thenCompose(bySeed -> {
+            noteSilence(bySeed.values(), sentNanos);
             List<Optional<Hello>> answers = List.copyOf(bySeed.values());
             List<Hello> others = takeCallers();
             List<String> voters = Stream.concat(
@@ -332,6 +364,7 @@ public final class Discovery implements AutoCloseable {
     }
 
     private CompletableFuture<Void> actOn(DiscoveryRound round) {
+        unlisted = turns.unlisted(lastState);
         List<Hello> peers = round.cluster().map(round::peersIn).orElse(List.of());
         metItsCluster = metItsCluster || !peers.isEmpty();
         greetings.hear(peers, thread.nanoTime());

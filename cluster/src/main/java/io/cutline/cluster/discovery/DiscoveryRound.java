@@ -1,5 +1,6 @@
 package io.cutline.cluster.discovery;
 
+import java.util.OptionalInt;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.net.state.GroupInfo;
@@ -114,9 +115,9 @@ record DiscoveryRound(Hello self, List<Optional<Hello>> seeds, List<Hello> other
         return seeds.stream().allMatch(Optional::isPresent);
     }
 
-    /** How many wait to join, by the word of the seed that knows of most. Zero if none answered. */
-    int newcomers() {
-        return otherSeeds().mapToInt(Hello::newcomers).max().orElse(0);
+    /** How many wait to join, by the word of the seed that knows of most, if any answered. */
+    OptionalInt newcomers() {
+        return otherSeeds().mapToInt(Hello::newcomers).max();
     }
 
     boolean isSeed() {

@@ -3,34 +3,78 @@ package io.cutline.cluster.discovery;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.Timings;
+import java.time.Duration;
 
-/** The rounds in which a node that is no voter greets. They are fewer if such nodes are many, or may be, as all greet the same few. Not thread-safe. */
+/**
+ * The rounds in which a node that is no voter greets. They are fewer if such nodes are many, or may be, as all greet the same few. Seeds
+ * that are swamped cannot say so. So silence makes a node wait longer each time, for answers and for its next turn. Not thread-safe.
+ */
 final class GreetingTurns {
     static final int MANY = 40;
+    static final Duration USUAL_PATIENCE = Duration.ofSeconds(1);
 
     /** The most rounds from one greeting to the next. They must take less time than a sole voter listens for. */
     private static final int MAX_STRIDE = 5;
 
     private static final int GREETINGS_PER_ROUND = 20;
 
-    private final String self;
-    private int roundsAdrift;
-    private int fellowNewcomers;
-    private boolean isSeed;
+    /** The longest rest after one silence. It doubles up to half a minute. */
+    private static final int FIRST_REST_ROUNDS = 20;
 
-    GreetingTurns(String self) {
+    private static final int MOST_DOUBLINGS = 3;
+
+    private final String self;
+    private final boolean startedEmpty;
+    private int roundsAdrift;
+    private int newcomers;
+    private int smallNodesOnDisk;
+    private boolean isSeed;
+    private int silences;
+    private int restRounds;
+
+    GreetingTurns(String self, boolean startedEmpty) {
         this.self = self;
+        this.startedEmpty = startedEmpty;
+    }
+
+    /** Takes the state that the node's last process knew. After a power cut, all that it lists start together. */
+    void recall(ClusterState stored) {
+        smallNodesOnDisk = smallNodesIn(stored);
     }
 
     void hear(DiscoveryRound round) {
         isSeed = isSeed || round.isSeed();
-        if (round.self().roster().isEmpty() && round.newcomers() > 0) {
-            fellowNewcomers = round.newcomers();
-        }
+        round.newcomers().ifPresent(count -> newcomers = count);
+    }
+
+    /** Takes the answer to a single greeting. */
+    void hear(Hello answer) {
+        newcomers = answer.newcomers();
+    }
+
+    /** @param silent whether no node answered, and it had to wait to find that out. A refusal costs a seed nothing */
+    void greeted(boolean silent) {
+        silences = silent ? silences + 1 : 0;
+        restRounds = silent
+                ? IndexInfo.shardOf(self + " " + silences, FIRST_REST_ROUNDS << Math.min(silences - 1, MOST_DOUBLINGS))
+                : 0;
+    }
+
+    /** How many nodes may be looking for the metadata's leader, though the state in view does not list them. */
+    int unlisted(ClusterState state) {
+        return Math.max(newcomers, state.version() > 0 ? 0 : smallNodesOnDisk);
+    }
+
+    Duration patience(ClusterState state) {
+        return USUAL_PATIENCE.multipliedBy(mayHoldBack(state) ? 1L << Math.min(silences, MOST_DOUBLINGS) : 1);
     }
 
     /** Counts a round, and says whether it is this node's turn. */
     boolean next(boolean following, ClusterState state) {
+        if (restRounds > 0 && mayHoldBack(state)) {
+            restRounds--;
+            return false;
+        }
         int stride = stride(state);
         boolean isItsTurn =
                 roundsAdrift % stride == (stride > MAX_STRIDE ? IndexInfo.shardOf(self, stride) : stride - 1);
@@ -38,13 +82,20 @@ final class GreetingTurns {
         return following || isItsTurn;
     }
 
+    /** It knows nothing that a sole voter must hear, or enough others know the same. */
+    private boolean mayHoldBack(ClusterState state) {
+        return state.version() == 0 && !isSeed && (startedEmpty || smallNodesOnDisk > MAX_STRIDE * GREETINGS_PER_ROUND);
+    }
+
     private int stride(ClusterState state) {
         boolean joined = state.version() > 0;
         int usual = Math.min(1 + (joined ? state.nodes().size() / MANY : roundsAdrift / 10), MAX_STRIDE);
         // Among hundreds, enough greet in each round anyway, and small voters could not bear more.
-        int small = Timings.of(state).areSparing() ? state.nodes().size() : 0;
-        // These know nothing that a sole voter must hear.
-        int newcomers = joined || isSeed ? 0 : fellowNewcomers;
-        return Math.max(usual, Math.max(small, newcomers) / GREETINGS_PER_ROUND);
+        int many = mayHoldBack(state) ? unlisted(state) : smallNodesIn(state);
+        return Math.max(usual, many / GREETINGS_PER_ROUND);
+    }
+
+    private static int smallNodesIn(ClusterState state) {
+        return Timings.of(state).areSparing() ? state.nodes().size() : 0;
     }
 }

@@ -1,5 +1,7 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.net.state.Timings;
+import java.util.function.IntSupplier;
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -69,6 +71,7 @@ public final class MetadataClient implements Catalog {
     private volatile Predicate<UUID> hasClosed = _ -> false;
     private volatile BooleanSupplier isAdmitted = () -> true;
     private volatile Consumer<String> watch = _ -> {};
+    private volatile IntSupplier unlisted = () -> 0;
 
     /** A voter whose last poll timed out. It is polled on the side, so that the search for its successor does not wait for it. */
     private Optional<String> silent = Optional.empty();
@@ -83,6 +86,9 @@ public final class MetadataClient implements Catalog {
 
     /** When a voter last said that a crowd is asking. */
     private volatile OptionalLong throngNanos = OptionalLong.empty();
+
+    /** The voters that have let a poll time out since any last answered one in time. */
+    private final Set<String> unheard = new HashSet<>();
 
     private int nextCandidate;
     private int misses;
@@ -135,6 +141,11 @@ public final class MetadataClient implements Catalog {
         this.hasClosed = hasClosed;
         this.isAdmitted = isAdmitted;
         scheduler.execute(this::poll);
+    }
+
+    /** Takes a count of the nodes that may be looking for the leader, though its state does not list them. */
+    public void reckonWith(IntSupplier unlisted) {
+        this.unlisted = unlisted;
     }
 
     /** Listeners are told of each new state on the scheduler's thread, and must not block. */
@@ -346,7 +357,7 @@ public final class MetadataClient implements Catalog {
                         .thenComposeAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
                 : ask(node);
         if (leader.isEmpty()
-                && !isInAThrong()
+                && !mayBeSwamping()
                 && (joined.isDone() ? isLeaseRunningOut() : silences >= SILENCES_OF_A_BROKEN_LINK)) {
             // One broken link must not cost this node its lease, or keep it from joining.
             candidates.forEach(watch);
@@ -355,6 +366,11 @@ public final class MetadataClient implements Catalog {
                 (_, failure) -> {
                     if (failure != null && CutlineException.of(failure).code() == ErrorCode.OVERLOADED) {
                         throngNanos = OptionalLong.of(scheduler.nanoTime());
+                    }
+                    if (failure != null && hasTimedOut(askedNanos)) {
+                        unheard.add(node);
+                    } else {
+                        unheard.clear();
                     }
                     leader = failure == null ? Optional.of(node) : leader.filter(other -> !other.equals(node));
                     if (failure == null) {
@@ -383,9 +399,15 @@ public final class MetadataClient implements Catalog {
                 scheduler);
     }
 
+    /** Where every voter is silent, they may be too busy for this node, and many others. */
+    private boolean mayBeSwamping() {
+        boolean mayBeOneOfMany = !joined.isDone() || Timings.of(state()).areSparing();
+        return isInAThrong() || (mayBeOneOfMany && unheard.size() >= SILENCES_OF_A_BROKEN_LINK);
+    }
+
     private boolean isInAThrong() {
-        return throngNanos.stream().anyMatch(nanos -> scheduler.nanoTime() - nanos < Throng.MEMORY.toNanos())
-                && !writeLease.isHeld();
+        boolean toldSo = throngNanos.stream().anyMatch(nanos -> scheduler.nanoTime() - nanos < Throng.MEMORY.toNanos());
+        return (toldSo || unlisted.getAsInt() > MembershipTimeouts.CROWD) && !writeLease.isHeld();
     }
 
     private MembershipTimeouts pace() {

@@ -53,7 +53,7 @@ class GreetingTurnsTest {
     }
 
     private static int turnsOf(Hello node, Hello... seeds) {
-        var turns = new GreetingTurns(node.name());
+        var turns = new GreetingTurns(node.name(), node.roster().isEmpty());
         turns.hear(new DiscoveryRound(node, Stream.of(seeds).map(Optional::of).toList(), List.of()));
         int count = 0;
         for (int round = 0; round < ROUNDS; round++) {

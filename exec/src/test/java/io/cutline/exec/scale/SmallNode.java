@@ -93,7 +93,11 @@ final class SmallNode implements Catalog {
         scans = new ModelScans(machine, health, this, groups, cluster.shape.branching());
         cuts.start();
         catalog.start(_ -> true, () -> true, health::watch);
-        discovery.ifPresent(own -> own.start(catalog::leader));
+        discovery.ifPresent(own -> {
+            own.recall(machine.rosterDisk.state);
+            catalog.reckonWith(own::unlisted);
+            own.start(catalog::leader);
+        });
     }
 
     private Discovery discovery(SmallCluster cluster, NodeInfo self, Connections transport) {
