@@ -1,5 +1,7 @@
 package io.cutline.cluster.data;
 
+import io.cutline.net.state.Timings;
+import java.util.concurrent.Future;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
@@ -29,6 +31,8 @@ public final class LedgerChecks {
 
     /** The leader may have changed, or a way round a broken link been found. A slow answer to the earlier call still counts. */
     private static final long ASK_AGAIN_NANOS = Duration.ofMillis(500).toNanos();
+
+    private static final int MOST_DOUBLINGS = 4;
 
     /**
      * What the last cut of an index held.
@@ -80,6 +84,7 @@ public final class LedgerChecks {
     private CompletableFuture<?> call = CompletableFuture.completedFuture(null);
     private final LongSupplier clock;
     private long askedNanos;
+    private int repeats;
 
     public LedgerChecks(Transport transport, Catalog catalog, Supplier<Optional<String>> metadataLeader) {
         this(transport, catalog, metadataLeader, BootClock::nanoTime);
@@ -113,9 +118,10 @@ public final class LedgerChecks {
     synchronized void ask() {
         long now = clock.getAsLong();
         Optional<String> leader = metadataLeader.get();
-        if (leader.isEmpty() || now - askedNanos < (call.isDone() ? GAP_NANOS : ASK_AGAIN_NANOS)) {
+        if (leader.isEmpty() || now - askedNanos < gapNanos()) {
             return;
         }
+        repeats = call.state() == Future.State.SUCCESS ? 0 : repeats + 1;
         askedNanos = now;
         Set<UUID> indices = catalog.state().indices().values().stream()
                 .filter(index -> !index.groupsOn(transport.self()).isEmpty())
@@ -124,6 +130,14 @@ public final class LedgerChecks {
         call = transport
                 .call(leader.get(), FLOORS, new Question(indices), TIMEOUT)
                 .thenAccept(answer -> hear(new Heard(now, answer.floors())));
+    }
+
+    /** Hundreds of small nodes ask at once when an index opens, and must not ask the more for having swamped the leader. */
+    private long gapNanos() {
+        if (call.state() != Future.State.SUCCESS && Timings.of(catalog.state()).areSparing()) {
+            return ASK_AGAIN_NANOS << Math.min(repeats + 2, MOST_DOUBLINGS);
+        }
+        return call.isDone() ? GAP_NANOS : ASK_AGAIN_NANOS;
     }
 
     private synchronized void hear(Heard answer) {

@@ -58,7 +58,7 @@ final class Heartbeats {
         if (last != null
                 && last.node().transport().equals(node.transport())
                 && nowNanos - last.atNanos()
-                        < MembershipTimeouts.of(state).down().toNanos()) {
+                        < MembershipTimeouts.of(state).down(node).toNanos()) {
             beats.put(
                     node.name(),
                     new Beat(last.node(), last.version(), last.unwritableMillis(), last.slowDisk(), nowNanos));
@@ -68,12 +68,11 @@ final class Heartbeats {
     /** The nodes that the state lacks, or is wrong about, as they should be. */
     List<NodeInfo> corrections(ClusterState state, long nowNanos) {
         MembershipTimeouts pace = MembershipTimeouts.of(state);
-        long silentNanos = pace.silent().toNanos();
         Map<String, NodeInfo> truth = new TreeMap<>(state.nodes());
         truth.replaceAll(
                 (name, node) -> silenceNanos(name, nowNanos) < patienceNanos(node, pace) ? node : node.asDown());
         beats.forEach((name, beat) -> {
-            if (nowNanos - beat.atNanos() < silentNanos) {
+            if (nowNanos - beat.atNanos() < pace.silent(beat.node()).toNanos()) {
                 NodeInfo heard = beat.node();
                 truth.put(name, heard.listedAfter(state.nodes().getOrDefault(name, heard.withSupplanting(false))));
             }
@@ -86,7 +85,7 @@ final class Heartbeats {
     /** A node that has yet to find this leader may be waiting its turn. */
     private long patienceNanos(NodeInfo node, MembershipTimeouts pace) {
         boolean mayBeWaiting = !beats.containsKey(node.name()) && pace.waitsItsTurn(node);
-        return pace.down()
+        return pace.down(node)
                 .plus(mayBeWaiting ? pace.longestWaitForTurn() : Duration.ZERO)
                 .toNanos();
     }
@@ -117,17 +116,22 @@ final class Heartbeats {
 
     /** The nodes that are listed as up, but have not been heard from as they would be if they were well. */
     List<String> silent(ClusterState state, long nowNanos) {
-        long silentNanos = MembershipTimeouts.of(state).silent().toNanos();
-        return state.nodes().keySet().stream()
-                .filter(node -> state.isUp(node) && silenceNanos(node, nowNanos) >= silentNanos)
+        MembershipTimeouts pace = MembershipTimeouts.of(state);
+        return state.nodes().values().stream()
+                .filter(node -> node.up() && isSilent(node, pace, nowNanos))
+                .map(NodeInfo::name)
                 .toList();
     }
 
     boolean allResponsiveHave(long version, ClusterState state, long nowNanos) {
-        long silentNanos = MembershipTimeouts.of(state).silent().toNanos();
-        return state.nodes().keySet().stream()
-                .filter(node -> state.isUp(node) && silenceNanos(node, nowNanos) < silentNanos)
-                .allMatch(node -> has(node, version));
+        MembershipTimeouts pace = MembershipTimeouts.of(state);
+        return state.nodes().values().stream()
+                .filter(node -> node.up() && !isSilent(node, pace, nowNanos))
+                .allMatch(node -> has(node.name(), version));
+    }
+
+    private boolean isSilent(NodeInfo node, MembershipTimeouts pace, long nowNanos) {
+        return silenceNanos(node.name(), nowNanos) >= pace.silent(node).toNanos();
     }
 
     private boolean has(String node, long version) {

@@ -11,13 +11,14 @@ import java.time.Duration;
  * and is slower to call a node down. Nothing urgent waits for that: queries, writes and cuts each watch their own peers.
  */
 record MembershipTimeouts(int nodes, Timings timings) {
-    /** More small nodes than this, all looking for the leader at once, would keep its voters from electing one. */
-    static final int CROWD = 100;
+    static final int CROWD = Timings.CROWD;
 
     private static final Duration AN_ELECTION = Duration.ofSeconds(2);
 
     /** Two hundred nodes have their turn in each second. */
     private static final Duration TURN = Duration.ofMillis(5);
+
+    private static final int MOST_DOUBLINGS = 2;
 
     MembershipTimeouts(int nodes) {
         this(nodes, Timings.DEFAULT);
@@ -41,14 +42,27 @@ record MembershipTimeouts(int nodes, Timings timings) {
         return isCrowd() && !node.traits().coordinates();
     }
 
-    /** For how long it then waits. */
-    Duration turnOf(String node) {
-        return AN_ELECTION.plus(TURN.multipliedBy(IndexInfo.shardOf(node, nodes)));
+    /** For how long it then waits, having met with so many silences. */
+    Duration turnOf(String node, int silences) {
+        int stretch = 1 << Math.clamp(silences - 1, 0, MOST_DOUBLINGS);
+        return AN_ELECTION.plus(TURN.multipliedBy((long) stretch * IndexInfo.shardOf(node + " " + silences, nodes)));
+    }
+
+    /**
+     * Such a node's polls are not held, so no change of the state adds to them. It rests between them, for three quarters to all of
+     * {@link #longestRest}, so that nodes which were answered together drift apart.
+     */
+    Duration restOf(String node, long nowNanos) {
+        return longestRest().minus(TURN.multipliedBy(IndexInfo.shardOf(node + " " + nowNanos, nodes / 4)));
+    }
+
+    Duration longestRest() {
+        return isCrowd() ? TURN.multipliedBy(nodes) : Duration.ZERO;
     }
 
     /** How much later than {@link #down} such a node may first reach a new leader. It asks the old one twice. */
     Duration longestWaitForTurn() {
-        return isCrowd() ? silent().plus(AN_ELECTION).plus(TURN.multipliedBy(nodes)) : Duration.ZERO;
+        return isCrowd() ? silent().plus(AN_ELECTION.multipliedBy(2)).plus(TURN.multipliedBy(3L * nodes)) : Duration.ZERO;
     }
 
     /** The longest that the leader holds a poll, and so the time between a node's heartbeats. 500 polls a second at most. */
@@ -61,8 +75,17 @@ record MembershipTimeouts(int nodes, Timings timings) {
         return hold().multipliedBy(2).plusMillis(500);
     }
 
+    /** The same, for a node that may rest between its polls. */
+    Duration silent(NodeInfo node) {
+        return waitsItsTurn(node) ? silent().plus(longestRest()) : silent();
+    }
+
     Duration down() {
         return silent().multipliedBy(2);
+    }
+
+    Duration down(NodeInfo node) {
+        return silent(node).plus(silent());
     }
 
     /** Between attempts to find the leader, whose voters may be busy electing it. */

@@ -40,15 +40,10 @@ import java.util.stream.Collectors;
  */
 public final class MetadataClient implements Catalog {
     private static final Duration SYNC_TIMEOUT = Duration.ofMillis(1500);
-    private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
-    private static final Duration MAX_PAUSE_BEFORE_JOINING = Duration.ofMillis(500);
     private static final Duration SYNC_PATIENCE = Duration.ofSeconds(4);
-    private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(20);
+    static final Duration CHANGE_PATIENCE = Duration.ofSeconds(20);
     /** Long enough for the leader to miss this node's own last run, if that had another address. */
     private static final int MAX_NAME_REFUSALS = 200;
-
-    /** Not at the first, since a leader that a whole cluster is joining at once could not bear their pings too. */
-    private static final int SILENCES_OF_A_BROKEN_LINK = 3;
 
     private record VersionedState(MetadataCalls.Stamp stamp, ClusterState state) {}
 
@@ -65,34 +60,11 @@ public final class MetadataClient implements Catalog {
     private final OtherClocks otherClocks;
     private final Lease lease;
     private final Lease writeLease;
+    private final LeaderSearch search;
     private volatile VersionedState versionedState = new VersionedState(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
-    private volatile Optional<String> leader = Optional.empty();
     private volatile Optional<String> halt = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
     private volatile BooleanSupplier isAdmitted = () -> true;
-    private volatile Consumer<String> watch = _ -> {};
-    private volatile IntSupplier unlisted = () -> 0;
-
-    /** A voter whose last poll timed out. It is polled on the side, so that the search for its successor does not wait for it. */
-    private Optional<String> silent = Optional.empty();
-
-    private CompletableFuture<?> pollOfSilent = CompletableFuture.completedFuture(null);
-    private final Set<String> syncingWith = new HashSet<>();
-
-    /** The last node to have answered a poll, and when it was last sent one that it answered, or word by way of another. */
-    private Optional<String> lastLeader = Optional.empty();
-
-    private long toldNanos;
-
-    /** When a voter last said that a crowd is asking. */
-    private volatile OptionalLong throngNanos = OptionalLong.empty();
-
-    /** The voters that have let a poll time out since any last answered one in time. */
-    private final Set<String> unheard = new HashSet<>();
-
-    private int nextCandidate;
-    private int misses;
-    private int silences;
     private int nameRefusals;
     private volatile Optional<DiskRoom> room = Optional.empty();
 
@@ -129,6 +101,7 @@ public final class MetadataClient implements Catalog {
                 "this node has not heard from the metadata's leader for over %d s, so it cannot tell which indices still exist"
                         .formatted(Lease.LENGTH.toSeconds()));
         writeLease = new Lease(scheduler, otherClocks, Catalog.describeLapse(self.name()));
+        search = new LeaderSearch(self, transport, scheduler, voters, new Polled(), lease, writeLease);
     }
 
     /**
@@ -137,15 +110,14 @@ public final class MetadataClient implements Catalog {
      * @param watch has a node's link watched, so that the transport goes round it if it is broken
      */
     public void start(Predicate<UUID> hasClosed, BooleanSupplier isAdmitted, Consumer<String> watch) {
-        this.watch = watch;
         this.hasClosed = hasClosed;
         this.isAdmitted = isAdmitted;
-        scheduler.execute(this::poll);
+        search.start(watch);
     }
 
     /** Takes a count of the nodes that may be looking for the leader, though its state does not list them. */
     public void reckonWith(IntSupplier unlisted) {
-        this.unlisted = unlisted;
+        search.reckonWith(unlisted);
     }
 
     /** Listeners are told of each new state on the scheduler's thread, and must not block. */
@@ -165,7 +137,7 @@ public final class MetadataClient implements Catalog {
 
     /** The node that answered the last poll. */
     public Optional<String> leader() {
-        return leader;
+        return search.leader();
     }
 
     /** Why the last leader to answer serves nobody, if it does not. */
@@ -233,7 +205,7 @@ public final class MetadataClient implements Catalog {
     /** Applies a command once, however often it has to be sent. Gives the version of a state that shows it. */
     public CompletableFuture<Long> submit(Command command) {
         MetadataMachine.Request request = new MetadataMachine.Request(UUID.randomUUID(), command);
-        return callLeader(MetadataCalls.SUBMIT, request, pace().down(), CHANGE_PATIENCE)
+        return callLeader(MetadataCalls.SUBMIT, request, search.pace().down(), CHANGE_PATIENCE)
                 .thenApply(MetadataClient::versionOf);
     }
 
@@ -265,7 +237,7 @@ public final class MetadataClient implements Catalog {
 
     /** Completes when this node, and every other that is responsive, has that version. */
     public CompletableFuture<ClusterState> spread(long version) {
-        return callLeader(MetadataCalls.SPREAD, version, MetadataCalls.SPREAD_LIMIT.plusSeconds(1), CHANGE_PATIENCE)
+        return awaitSpread(version, search.pace().longestRest())
                 .thenCompose(_ ->
                         state().version() >= version ? CompletableFuture.completedFuture(state()) : syncPatiently())
                 .thenApply(state -> {
@@ -275,6 +247,13 @@ public final class MetadataClient implements Catalog {
                     }
                     return state;
                 });
+    }
+
+    /** The leader holds the call only briefly, and in a crowd nodes rest for longer between their polls. */
+    private CompletableFuture<Rpc.Empty> awaitSpread(long version, Duration more) {
+        Duration limit = MetadataCalls.SPREAD_LIMIT;
+        return callLeader(MetadataCalls.SPREAD, version, limit.plusSeconds(1), CHANGE_PATIENCE)
+                .thenCompose(done -> more.isPositive() ? awaitSpread(version, more.minus(limit)) : CompletableFuture.completedFuture(done));
     }
 
     /**
@@ -321,8 +300,8 @@ public final class MetadataClient implements Catalog {
         if (reply.isDone()) {
             return;
         }
-        Runnable again = () -> scheduler.schedule(pace().retryPause(), () -> attempt(call, reply));
-        leader.ifPresentOrElse(
+        Runnable again = () -> scheduler.schedule(search.callPause(), () -> attempt(call, reply));
+        leader().ifPresentOrElse(
                 node -> call.apply(node).whenComplete((value, failure) -> {
                     if (failure == null) {
                         reply.complete(value);
@@ -333,156 +312,36 @@ public final class MetadataClient implements Catalog {
                 again);
     }
 
-    private void poll() {
-        List<String> candidates = voters.get().map(GroupInfo::hosts).orElse(List.of());
-        if (candidates.isEmpty()) {
-            scheduler.schedule(RETRY_PAUSE, this::poll);
-            return;
+    private final class Polled implements LeaderSearch.View {
+        @Override
+        public ClusterState state() {
+            return versionedState.state();
         }
-        String node = leader.orElse(candidates.get(Math.floorMod(nextCandidate, candidates.size())));
-        if (leader.isEmpty() && silent.equals(Optional.of(node))) {
-            pollOnTheSide(node);
-            if (isLeaseRunningOut()) {
-                askPatiently(node);
-            }
-            nextCandidate = candidates.indexOf(node) + 1;
-            scheduler.schedule(retryPause(candidates), this::poll);
-            return;
+
+        @Override
+        public boolean hasJoined() {
+            return joined.isDone();
         }
-        VersionedState base = versionedState;
-        long askedNanos = scheduler.nanoTime();
-        CompletableFuture<Void> heard = base.state().version() == 0
-                ? transport
-                        .call(node, MetadataCalls.SYNC, syncFrom(base), pace().silent())
-                        .thenComposeAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
-                : ask(node);
-        if (leader.isEmpty()
-                && !mayBeSwamping()
-                && (joined.isDone() ? isLeaseRunningOut() : silences >= SILENCES_OF_A_BROKEN_LINK)) {
-            // One broken link must not cost this node its lease, or keep it from joining.
-            candidates.forEach(watch);
+
+        @Override
+        public boolean isNameRefused() {
+            return nameRefusals > 0;
         }
-        heard.whenCompleteAsync(
-                (_, failure) -> {
-                    if (failure != null && CutlineException.of(failure).code() == ErrorCode.OVERLOADED) {
-                        throngNanos = OptionalLong.of(scheduler.nanoTime());
-                    }
-                    if (failure != null && hasTimedOut(askedNanos)) {
-                        unheard.add(node);
-                    } else {
-                        unheard.clear();
-                    }
-                    leader = failure == null ? Optional.of(node) : leader.filter(other -> !other.equals(node));
-                    if (failure == null) {
-                        silent = Optional.empty();
-                        lastLeader = leader;
-                        toldNanos = askedNanos;
-                    } else if (waitsItsTurn() && (isInAThrong() || !isLeaseRunningOut())) {
-                        waitForTurn(node, candidates);
-                        return;
-                    } else if (base.state().version() > 0 && hasTimedOut(askedNanos)) {
-                        silent = Optional.of(node);
-                    } else if (joined.isDone() && hasTimedOut(toldNanos)) {
-                        sendWordThrough(node);
-                    }
-                    // After a miss, go on from the node that missed: coming straight back to it may cost
-                    // another timeout.
-                    nextCandidate = candidates.indexOf(node) + 1;
-                    misses = failure == null ? 0 : misses + 1;
-                    silences += hasTimedOut(askedNanos) ? 1 : 0;
-                    if (misses >= SILENCES_OF_A_BROKEN_LINK && hasTimedOut(askedNanos)) {
-                        askPatiently(node);
-                    }
-                    scheduler.schedule(
-                            failure == null && nameRefusals == 0 ? Duration.ZERO : retryPause(candidates), this::poll);
-                },
-                scheduler);
-    }
 
-    /** Where every voter is silent, they may be too busy for this node, and many others. */
-    private boolean mayBeSwamping() {
-        boolean mayBeOneOfMany = !joined.isDone() || Timings.of(state()).areSparing();
-        return isInAThrong() || (mayBeOneOfMany && unheard.size() >= SILENCES_OF_A_BROKEN_LINK);
-    }
-
-    private boolean isInAThrong() {
-        boolean toldSo = throngNanos.stream().anyMatch(nanos -> scheduler.nanoTime() - nanos < Throng.MEMORY.toNanos());
-        return (toldSo || unlisted.getAsInt() > MembershipTimeouts.CROWD) && !writeLease.isHeld();
-    }
-
-    private MembershipTimeouts pace() {
-        boolean isAhead = isInAThrong() && state().nodes().size() <= MembershipTimeouts.CROWD;
-        return isAhead && !isVoter() ? MembershipTimeouts.inAThrong() : MembershipTimeouts.of(state());
-    }
-
-    private boolean isVoter() {
-        return voters.get().filter(group -> group.isOn(self.name())).isPresent();
-    }
-
-    private boolean waitsItsTurn() {
-        return pace().waitsItsTurn(self) && !isVoter();
-    }
-
-    /** The one that this node's work needs. */
-    private boolean isLeaseRunningOut() {
-        return (waitsItsTurn() ? writeLease : lease).isRunningOut();
-    }
-
-    /** It first makes sure that the leader is gone. When its turn has come, it asks all the voters one after another. */
-    private void waitForTurn(String missed, List<String> candidates) {
-        misses++;
-        nextCandidate = candidates.indexOf(missed) + (misses == 1 ? 0 : 1);
-        boolean hasAskedAll = misses > 1 && (misses - 2) % candidates.size() == 0;
-        scheduler.schedule(hasAskedAll ? pace().turnOf(self.name()) : RETRY_PAUSE, this::poll);
-    }
-
-    /**
-     * A way round a broken link takes longer to find than the leader waits before it lists this node as down. Only for a voter that
-     * has just turned a poll away in good time, since a node that is slow to all is better listed.
-     */
-    private void sendWordThrough(String voter) {
-        lastLeader
-                .filter(last -> !last.equals(voter) && !voter.equals(self.name()))
-                .ifPresent(last -> {
-                    toldNanos = scheduler.nanoTime();
-                    var word = new MetadataCalls.Word(last, self);
-                    transport.call(voter, MetadataCalls.PASS_WORD_ON, word, MetadataCalls.WORD_TIMEOUT);
-                });
-    }
-
-    private boolean hasTimedOut(long askedNanos) {
-        return scheduler.nanoTime() - askedNanos > pace().hold().multipliedBy(2).toNanos();
-    }
-
-    private void pollOnTheSide(String node) {
-        if (pollOfSilent.isDone()) {
-            pollOfSilent = ask(node).thenRunAsync(() -> leader = leader.or(() -> Optional.of(node)), scheduler);
-        }
-    }
-
-    /**
-     * A node that hears no answer in time is still heard, and so listed as up. Groups that need every voter wait for its replicas,
-     * which it cannot open without the state, and which serve nothing without a write lease.
-     */
-    private void askPatiently(String node) {
-        if (syncingWith.add(node)) {
+        @Override
+        public CompletableFuture<Void> ask(String node, Duration timeout) {
             VersionedState base = versionedState;
-            CompletableFuture<Void> heard = base.state().version() == 0
+            return base.state().version() == 0
                     ? transport
-                            .call(node, MetadataCalls.SYNC, syncFrom(base), CHANGE_PATIENCE)
+                            .call(node, MetadataCalls.SYNC, syncFrom(base), timeout)
                             .thenComposeAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
-                    : ask(node, CHANGE_PATIENCE);
-            heard.whenCompleteAsync((_, _) -> syncingWith.remove(node), scheduler);
+                    : poll(node, timeout);
         }
     }
 
-    private CompletableFuture<Void> ask(String node) {
-        return ask(node, pace().silent());
-    }
-
-    private CompletableFuture<Void> ask(String node, Duration timeout) {
+    private CompletableFuture<Void> poll(String node, Duration timeout) {
         VersionedState base = versionedState;
-        MembershipTimeouts pace = pace();
+        MembershipTimeouts pace = search.pace();
         Collection<Deletion> deletions = base.state().deletions().values();
         Set<UUID> closed = deletions.stream()
                 .filter(deletion ->
@@ -491,7 +350,7 @@ public final class MetadataClient implements Catalog {
                 .collect(Collectors.toCollection(TreeSet::new));
         // Clients may be waiting for this poll to find the leader, for its lease, or for the next poll's word that the
         // replicas have closed.
-        Duration hold = leader.isEmpty() || isLeaseRunningOut() || closed.size() < deletions.size()
+        Duration hold = !search.mayBeHeld() || closed.size() < deletions.size()
                 ? pace.retryPause()
                 : pace.hold();
         long askedNanos = scheduler.nanoTime();
@@ -528,16 +387,6 @@ public final class MetadataClient implements Catalog {
     /** A predecessor counts in no group once its seats are taken. */
     private boolean mayBeSupplanting(ClusterState state) {
         return !joined.isDone() || (state.isSupplanting(self.name()) && !isAdmitted.getAsBoolean());
-    }
-
-    /** A node that has no state yet cannot know how many others are asking too, so it backs off. */
-    private Duration retryPause(List<String> candidates) {
-        if (state().version() > 0 || isInAThrong()) {
-            return pace().retryPause();
-        }
-        return candidates.contains(self.name())
-                ? RETRY_PAUSE
-                : Collections.min(List.of(RETRY_PAUSE.multipliedBy(1 + misses / 2), MAX_PAUSE_BEFORE_JOINING));
     }
 
     /** Completes once the state is in view. */

@@ -79,6 +79,7 @@ final class SmallCluster {
         discovers = true;
         for (int number = 0; number < VOTERS; number++) {
             machines.get(number).rosterDisk.writeRoster(new Roster(0, voters, Map.of()));
+            machines.get(number).makeHub();
             start(number, true);
         }
         sim.run(Duration.ofSeconds(3));

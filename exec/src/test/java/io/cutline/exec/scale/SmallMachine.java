@@ -36,6 +36,7 @@ public final class SmallMachine implements SimCore.Tariff {
     private final boolean pathsClose;
     private SimNode process;
     private boolean cold;
+    private double burden;
 
     SmallMachine(Simulation sim, String name, int among) {
         this.sim = sim;
@@ -45,9 +46,14 @@ public final class SmallMachine implements SimCore.Tariff {
         core = new SimCore(
                 sim,
                 this,
-                () -> cold
+                () -> burden + (cold
                         ? slowness * (1 + COLDNESS * Math.exp((double) -process.calls() / CALLS_TO_WARM))
-                        : slowness);
+                        : slowness));
+    }
+
+    /** Its tunnel has every other machine for a peer, and its host takes back a third of a busy core. A call then costs about 2.5 ms. */
+    void makeHub() {
+        burden = 2.3;
     }
 
     @Override

@@ -74,6 +74,8 @@ public final class PeerHealth {
     /** Far more than a burst of bulks causes on a sound link. */
     private static final long BACKLOG_NANOS = Duration.ofMillis(500).toNanos();
 
+    private static final long QUEUE_OF_A_CROWD_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final Transport transport;
     private final Scheduler scheduler;
     private final OwnDisk disk;
@@ -165,11 +167,6 @@ public final class PeerHealth {
         return scheduler.nanoTime() - lostNanos >= Peer.SETTLING.toNanos();
     }
 
-    /** Whether some node is away, or has not been back for long. The others then do its work, and help it to catch up. */
-    public boolean anyIsOnProbation() {
-        return peers.values().stream().anyMatch(peer -> !peer.hasBeenWellFor(Peer.PROBATION));
-    }
-
     /** Whether more than a few nodes, and most of those in use, are late with probes. Then the fault is likely to be here. */
     public boolean mostAreLate() {
         List<Peer> inUse = peers.values().stream().filter(Peer::isInUse).toList();
@@ -217,6 +214,9 @@ public final class PeerHealth {
         if (peer(leader).isDead()) {
             return survivorsOf(leader, voters);
         }
+        if (isLateForItsWork(leader, voters)) {
+            return List.of();
+        }
         return majority(
                 leader,
                 voters,
@@ -224,6 +224,15 @@ public final class PeerHealth {
                                 && opinion(fellow, leader).lagsBehind(spread(fellow)))
                         || losesPackets(leader, fellow)
                         || (stallsWidely(leader) && isSoundBothWays(fellow)));
+    }
+
+    /** Whoever leads a crowd's metadata has a queue, and each change of leader has the whole crowd look for the next. */
+    private boolean isLateForItsWork(String leader, Collection<String> voters) {
+        return timings.areSparing()
+                && listed.nodes().size() > Timings.CROWD
+                && listed.metadata().hosts().containsAll(voters)
+                && spread(leader).lowNanos() < QUEUE_OF_A_CROWD_NANOS
+                && stalls(leader) == 0;
     }
 
     /** The other followers that are not known to be dead, if with this node they are a majority of the voters. Otherwise none. */

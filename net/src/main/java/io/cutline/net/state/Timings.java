@@ -15,6 +15,9 @@ public enum Timings {
     /** A smaller cluster needs no relays, and may well be a laptop's. */
     private static final int FEW_NODES = 16;
 
+    /** More small nodes than this keep the metadata's leader busy, and would swamp its voters if they all called at once. */
+    public static final int CROWD = 100;
+
     private static final int FEW_CORES = 2;
 
     public static Timings of(ClusterState state) {
