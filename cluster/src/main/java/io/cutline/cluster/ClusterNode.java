@@ -200,6 +200,8 @@ public final class ClusterNode implements AutoCloseable {
                 .register(meters);
         transport.countCallsIn(meters);
         MemoryMeters.register(memory, meters);
+        discovery.recall(stored.onDisk());
+        catalog.reckonWith(discovery::unlisted);
         discovery.start(catalog::leader);
         catalog.start(replicaManager::hasClosed, replicaManager::isAdmitted, health::watch);
     }

@@ -1,13 +1,12 @@
 package io.cutline.cluster.data;
 
-import io.cutline.net.state.Timings;
-import java.util.concurrent.Future;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;

@@ -1,38 +1,32 @@
 package io.cutline.cluster.discovery;
 
-import java.util.Collection;
-import io.cutline.net.transport.AddressedTransport;
-import io.cutline.cluster.disk.RosterDisk;
-import io.cutline.core.rpc.Scheduler;
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.Roster;
-import io.cutline.core.CutlineException;
+import io.cutline.cluster.disk.RosterDisk;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.transport.AddressedTransport;
 import io.cutline.net.transport.NettyTransport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -93,7 +87,14 @@ public final class Discovery implements AutoCloseable {
     }
 
     /** @param thread is for this alone, which writes to the disk on it */
-    public Discovery(NodeInfo self, List<String> seeds, boolean seedsKeptUp, AddressedTransport transport, RosterDisk folder, Scheduler thread, RandomGenerator random)
+    public Discovery(
+            NodeInfo self,
+            List<String> seeds,
+            boolean seedsKeptUp,
+            AddressedTransport transport,
+            RosterDisk folder,
+            Scheduler thread,
+            RandomGenerator random)
             throws IOException {
         this.thread = thread;
         this.random = random;
@@ -165,7 +166,8 @@ public final class Discovery implements AutoCloseable {
     }
 
     private CompletableFuture<Void> greetIfDue() {
-        boolean following = leader.get().filter(node -> !node.equals(self.name())).isPresent();
+        boolean following =
+                leader.get().filter(node -> !node.equals(self.name())).isPresent();
         boolean isItsTurn = turns.next(following, lastState) || isNeeded();
         if (refused.isDone() || !isItsTurn) {
             return CompletableFuture.completedFuture(null);
@@ -425,7 +427,8 @@ public final class Discovery implements AutoCloseable {
                 .thenAccept(answers -> disputes.forEach(dispute -> addressBook.settle(
                         dispute,
                         answers.get(dispute.listed())
-                                .filter(answer -> roster.filter(answer::sharesHistoryWith).isPresent()))));
+                                .filter(answer ->
+                                        roster.filter(answer::sharesHistoryWith).isPresent()))));
     }
 
     /** A roster that names this node alone may be from before the cluster grew, which a silent seed might know. */

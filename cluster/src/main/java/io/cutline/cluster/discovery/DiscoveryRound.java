@@ -1,6 +1,5 @@
 package io.cutline.cluster.discovery;
 
-import java.util.OptionalInt;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.net.state.GroupInfo;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;

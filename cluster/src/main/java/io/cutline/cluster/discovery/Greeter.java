@@ -62,10 +62,11 @@ final class Greeter {
             // While a seed is silent nobody can found a cluster, and a few more at a time will find one that exists.
             Collections.rotate(rest, -FEW_SEEDS * nextSeed++);
             boolean mayFound = answers.values().stream().allMatch(Optional::isPresent);
-            return greet(mayFound ? rest : rest.stream().limit(FEW_SEEDS).toList()).thenApply(more -> {
-                answers.putAll(more);
-                return answers;
-            });
+            return greet(mayFound ? rest : rest.stream().limit(FEW_SEEDS).toList())
+                    .thenApply(more -> {
+                        answers.putAll(more);
+                        return answers;
+                    });
         });
     }
 
@@ -84,14 +85,18 @@ final class Greeter {
     }
 
     private CompletableFuture<Optional<Hello>> greet(String address) {
-        return transport.callAddress(address, GREET, hello.get(), patience.get()).handle((answer, failure) -> {
-            if (failure == null) {
-                silentSeeds.remove(address);
-            } else if (seeds.contains(address)) {
-                silentSeeds.put(address, String.valueOf(CutlineException.of(failure).getMessage()));
-            }
-            return Optional.ofNullable(answer);
-        });
+        return transport
+                .callAddress(address, GREET, hello.get(), patience.get())
+                .handle((answer, failure) -> {
+                    if (failure == null) {
+                        silentSeeds.remove(address);
+                    } else if (seeds.contains(address)) {
+                        silentSeeds.put(
+                                address,
+                                String.valueOf(CutlineException.of(failure).getMessage()));
+                    }
+                    return Optional.ofNullable(answer);
+                });
     }
 
     boolean hasSeedOfOtherVersion() {

@@ -27,6 +27,7 @@ final class GreetingTurns {
     private final boolean startedEmpty;
     private int roundsAdrift;
     private int newcomers;
+    private int mostNewcomers;
     private int smallNodesOnDisk;
     private boolean isSeed;
     private int silences;
@@ -44,12 +45,18 @@ final class GreetingTurns {
 
     void hear(DiscoveryRound round) {
         isSeed = isSeed || round.isSeed();
-        round.newcomers().ifPresent(count -> newcomers = count);
+        round.newcomers().ifPresent(this::hearOf);
     }
 
     /** Takes the answer to a single greeting. */
     void hear(Hello answer) {
-        newcomers = answer.newcomers();
+        hearOf(answer.newcomers());
+    }
+
+    /** Seeds forget a newcomer a minute after it has had their answer, and it may not have joined by then. */
+    private void hearOf(int count) {
+        newcomers = count;
+        mostNewcomers = Math.max(mostNewcomers, count);
     }
 
     /** @param silent whether no node answered, and it had to wait to find that out. A refusal costs a seed nothing */
@@ -62,7 +69,7 @@ final class GreetingTurns {
 
     /** How many nodes may be looking for the metadata's leader, though the state in view does not list them. */
     int unlisted(ClusterState state) {
-        return Math.max(newcomers, state.version() > 0 ? 0 : smallNodesOnDisk);
+        return state.version() > 0 ? newcomers : Math.max(mostNewcomers, smallNodesOnDisk);
     }
 
     Duration patience(ClusterState state) {

@@ -11,8 +11,8 @@ import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -79,6 +79,7 @@ final class LeaderSearch {
     private Optional<String> lastLeader = Optional.empty();
 
     private long toldNanos;
+    private long tryWayFromNanos;
     private int nextCandidate;
     private int misses;
     private int silences;
@@ -106,6 +107,7 @@ final class LeaderSearch {
         this.view = view;
         this.lease = lease;
         this.writeLease = writeLease;
+        tryWayFromNanos = scheduler.nanoTime();
     }
 
     void start(Consumer<String> watch) {
@@ -200,7 +202,7 @@ final class LeaderSearch {
         leader = leader.filter(other -> !other.equals(node));
         misses++;
         if (!(why instanceof NoReply noReply)) {
-            if (isInACrowd() && needsAWayRound()) {
+            if (isInACrowd() && needsAWayRound() && scheduler.nanoTime() - tryWayFromNanos >= 0) {
                 silent.ifPresent(unheard::add);
                 unheard.forEach(voter -> tryWayThrough(node, voter));
             }
@@ -234,8 +236,11 @@ final class LeaderSearch {
         if (unheard.containsAll(candidates) && hasTimedOut(askedNanos) && isLeaseRunningOut()) {
             askPatiently(missed);
         }
+        if (unheard.contains(missed)) {
+            return pace().turnOf(self.name(), missesWithoutReply);
+        }
         boolean hasAskedAll = misses > 1 && (misses - 2) % candidates.size() == 0;
-        return hasAskedAll || unheard.contains(missed) ? pace().turnOf(self.name(), missesWithoutReply) : RETRY_PAUSE;
+        return hasAskedAll ? pace().turnOf(self.name(), 0) : RETRY_PAUSE;
     }
 
     /** One broken link must not cost this node its lease, or keep it from joining. */
@@ -254,6 +259,7 @@ final class LeaderSearch {
 
     /** In a crowd, a node pings a silent voter only if that has just answered another promptly, and so is not swamped. */
     private void tryWayThrough(String voter, String unreached) {
+        tryWayFromNanos = scheduler.nanoTime() + pace().silent().toNanos();
         passWord(voter, unreached).thenRun(() -> List.of(voter, unreached).forEach(watch));
     }
 

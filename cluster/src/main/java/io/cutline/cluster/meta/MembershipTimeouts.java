@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import com.google.common.collect.Comparators;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.NodeInfo;
@@ -15,8 +16,8 @@ record MembershipTimeouts(int nodes, Timings timings) {
 
     private static final Duration AN_ELECTION = Duration.ofSeconds(2);
 
-    /** Two hundred nodes have their turn in each second. */
-    private static final Duration TURN = Duration.ofMillis(5);
+    /** 125 nodes have their turn in each second, which can take a third of a small leader's core. */
+    private static final Duration TURN = Duration.ofMillis(8);
 
     private static final int MOST_DOUBLINGS = 2;
 
@@ -53,16 +54,20 @@ record MembershipTimeouts(int nodes, Timings timings) {
      * {@link #longestRest}, so that nodes which were answered together drift apart.
      */
     Duration restOf(String node, long nowNanos) {
-        return longestRest().minus(TURN.multipliedBy(IndexInfo.shardOf(node + " " + nowNanos, nodes / 4)));
+        int spreadMillis = 1 + (int) longestRest().toMillis() / 4;
+        return longestRest().minusMillis(IndexInfo.shardOf(node + " " + nowNanos, spreadMillis));
     }
 
+    /** Short enough for the lease to last. */
     Duration longestRest() {
-        return isCrowd() ? TURN.multipliedBy(nodes) : Duration.ZERO;
+        return isCrowd() ? Comparators.min(TURN.multipliedBy(nodes), Lease.LENGTH.minus(AN_ELECTION)) : Duration.ZERO;
     }
 
-    /** How much later than {@link #down} such a node may first reach a new leader. It asks the old one twice. */
+    /** How much later than {@link #down} such a node may first reach a new leader. It asks the old one twice, and rests after each silence. */
     Duration longestWaitForTurn() {
-        return isCrowd() ? silent().plus(AN_ELECTION.multipliedBy(2)).plus(TURN.multipliedBy(3L * nodes)) : Duration.ZERO;
+        return isCrowd()
+                ? silent().plus(AN_ELECTION.multipliedBy(2)).plus(TURN.multipliedBy(3L * nodes))
+                : Duration.ZERO;
     }
 
     /** The longest that the leader holds a poll, and so the time between a node's heartbeats. 500 polls a second at most. */

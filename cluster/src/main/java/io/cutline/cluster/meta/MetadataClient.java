@@ -1,9 +1,6 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.net.state.Timings;
-import java.util.function.IntSupplier;
 import io.cutline.cluster.disk.DiskRoom;
-import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -17,11 +14,8 @@ import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -30,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -253,7 +248,9 @@ public final class MetadataClient implements Catalog {
     private CompletableFuture<Rpc.Empty> awaitSpread(long version, Duration more) {
         Duration limit = MetadataCalls.SPREAD_LIMIT;
         return callLeader(MetadataCalls.SPREAD, version, limit.plusSeconds(1), CHANGE_PATIENCE)
-                .thenCompose(done -> more.isPositive() ? awaitSpread(version, more.minus(limit)) : CompletableFuture.completedFuture(done));
+                .thenCompose(done -> more.isPositive()
+                        ? awaitSpread(version, more.minus(limit))
+                        : CompletableFuture.completedFuture(done));
     }
 
     /**
@@ -302,14 +299,14 @@ public final class MetadataClient implements Catalog {
         }
         Runnable again = () -> scheduler.schedule(search.callPause(), () -> attempt(call, reply));
         leader().ifPresentOrElse(
-                node -> call.apply(node).whenComplete((value, failure) -> {
-                    if (failure == null) {
-                        reply.complete(value);
-                    } else {
-                        again.run();
-                    }
-                }),
-                again);
+                        node -> call.apply(node).whenComplete((value, failure) -> {
+                            if (failure == null) {
+                                reply.complete(value);
+                            } else {
+                                again.run();
+                            }
+                        }),
+                        again);
     }
 
     private final class Polled implements LeaderSearch.View {
@@ -350,9 +347,7 @@ public final class MetadataClient implements Catalog {
                 .collect(Collectors.toCollection(TreeSet::new));
         // Clients may be waiting for this poll to find the leader, for its lease, or for the next poll's word that the
         // replicas have closed.
-        Duration hold = !search.mayBeHeld() || closed.size() < deletions.size()
-                ? pace.retryPause()
-                : pace.hold();
+        Duration hold = !search.mayBeHeld() || closed.size() < deletions.size() ? pace.retryPause() : pace.hold();
         long askedNanos = scheduler.nanoTime();
         NodeInfo caller = self.withSupplanting(mayBeSupplanting(base.state()));
         // Until the state has this node's address, its word would be taken for its predecessor's.

@@ -40,7 +40,8 @@ final class Connections implements AddressedTransport {
         }
 
         private CompletableFuture<Void> shakeHands(String node) {
-            return process.call(node, HANDSHAKE, Rpc.Empty.INSTANCE, LONGEST_SILENCE).thenRun(() -> unanswered = 0);
+            return process.call(node, HANDSHAKE, Rpc.Empty.INSTANCE, LONGEST_SILENCE)
+                    .thenRun(() -> unanswered = 0);
         }
 
         boolean isClosed() {
@@ -57,7 +58,9 @@ final class Connections implements AddressedTransport {
 
     @Override
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-        return node.equals(self()) ? process.call(node, rpc, request, timeout) : send(node, node, rpc, request, timeout);
+        return node.equals(self())
+                ? process.call(node, rpc, request, timeout)
+                : send(node, node, rpc, request, timeout);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.cutline.exec.scale;
 
-import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.data.ModelGroups;
+import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.core.data.Mapping;
@@ -50,6 +50,8 @@ final class SmallCluster {
     /** Whether nodes have to greet the seeds to hear of the voters, and pay for their connections. */
     boolean discovers;
 
+    private long poweredNanos;
+
     /** @param folder an empty one */
     SmallCluster(long seed, Shape shape, Path folder) {
         this.shape = shape;
@@ -90,12 +92,14 @@ final class SmallCluster {
     Duration restartAll(Duration within) {
         nodes.values().forEach(node -> node.process.crash());
         nodes.clear();
+        poweredNanos = sim.nowNanos();
         return startFrom(0, within);
     }
 
     private Duration startFrom(int first, Duration within) {
         IntStream.range(first, shape.nodes())
-                .forEach(number -> sim.after(Duration.ofNanos(sim.random().nextLong(within.toNanos())), () -> start(number, true)));
+                .forEach(number -> sim.after(
+                        Duration.ofNanos(sim.random().nextLong(within.toNanos())), () -> start(number, true)));
         return await(() -> nodes.size() == shape.nodes()
                         && nodes.values().stream().allMatch(node -> node.catalog.holdsWriteLease()))
                 .plus(awaitAllUp());
@@ -147,7 +151,7 @@ final class SmallCluster {
     private Duration await(BooleanSupplier condition) {
         long beganNanos = sim.nowNanos();
         while (!condition.getAsBoolean()) {
-            if (sim.nowNanos() > TIME_TO_OPEN.toNanos()) {
+            if (sim.nowNanos() - poweredNanos > TIME_TO_OPEN.toNanos()) {
                 throw new AssertionError("the cluster did not form and open its indices within " + TIME_TO_OPEN);
             }
             sim.run(Duration.ofMillis(100));

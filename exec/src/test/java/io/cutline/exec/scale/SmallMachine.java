@@ -46,9 +46,10 @@ public final class SmallMachine implements SimCore.Tariff {
         core = new SimCore(
                 sim,
                 this,
-                () -> burden + (cold
-                        ? slowness * (1 + COLDNESS * Math.exp((double) -process.calls() / CALLS_TO_WARM))
-                        : slowness));
+                () -> burden
+                        + (cold
+                                ? slowness * (1 + COLDNESS * Math.exp((double) -process.calls() / CALLS_TO_WARM))
+                                : slowness));
     }
 
     /** Its tunnel has every other machine for a peer, and its host takes back a third of a busy core. A call then costs about 2.5 ms. */

@@ -1,10 +1,10 @@
 package io.cutline.exec.scale;
 
-import io.cutline.cluster.disk.Roster;
-import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.data.ModelGroups;
+import io.cutline.cluster.discovery.Discovery;
+import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
 import io.cutline.cluster.meta.StateKeeper;
@@ -48,7 +48,8 @@ final class SmallNode implements Catalog {
         this.machine = machine;
         process = machine.process();
         Simulation sim = cluster.sim;
-        Optional<Connections> connections = cluster.discovers ? Optional.of(new Connections(process)) : Optional.empty();
+        Optional<Connections> connections =
+                cluster.discovers ? Optional.of(new Connections(process)) : Optional.empty();
         Optional<Discovery> discovery = connections.map(transport -> discovery(cluster, self, transport));
         PeerHealth health = new PeerHealth(connections.isPresent() ? connections.get() : process, process);
         process.tellOfClosures(health::checkIfDead);
@@ -102,7 +103,8 @@ final class SmallNode implements Catalog {
 
     private Discovery discovery(SmallCluster cluster, NodeInfo self, Connections transport) {
         try {
-            return new Discovery(self, cluster.seeds(), true, transport, machine.rosterDisk, process, cluster.sim.random());
+            return new Discovery(
+                    self, cluster.seeds(), true, transport, machine.rosterDisk, process, cluster.sim.random());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

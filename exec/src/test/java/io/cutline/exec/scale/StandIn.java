@@ -41,6 +41,9 @@ final class StandIn {
                 300,
                 "writes",
                 20_000));
+        // With some seconds here, cold nodes start within those and greet the seeds, connections cost calls, and voters
+        // are slow.
+        settings.put("discover_within", 0);
         Path folder = Files.createTempDirectory("stand-in");
         Optional<Clients> clients = Optional.empty();
         List<Figures> phases = new ArrayList<>();
@@ -88,7 +91,9 @@ final class StandIn {
             printEachSecond(cluster);
         }
         Figures figures = new Figures("forming and opening", cluster);
-        Duration joined = cluster.form(settings.get("cold") > 0);
+        Duration joined = settings.get("discover_within") > 0
+                ? cluster.formByDiscovery(Duration.ofSeconds(settings.get("discover_within")))
+                : cluster.form(settings.get("cold") > 0);
         Duration opened = cluster.open();
         figures.end();
         System.out.printf(
