@@ -11,7 +11,7 @@ Found by the outside check of f5f98ea.
 - What an older build saved or hands on may be fatal, and is not taken. The mark is a skippable added field, `Samples.answered`. So a folder that holds a fatal query starts.
 - A query that was once answered may still do harm later. During a replay the file holds a mark, and a start that finds it replays nothing and asks no seed.
 
-**Tests.** `SessionTest.onlyAQueryThatWasAnsweredIsKeptForReplay` and `queriesThatAnOlderBuildNotedBeforeTheyRanAreNotReplayed`, and `WarmUpTest`, which plants the mark.
+**Tests.** `RecentQueriesTest.onlyAQueryThatWasAnsweredIsKeptForReplay` and `queriesThatAnOlderBuildNotedBeforeTheyRanAreNotReplayed`, and `WarmUpTest`, which plants the mark.
 The three scripts of this bug say `ok`. By hand, a folder in which the older build had saved a fatal query started and answered, and a node that was killed in its replay skipped the next.
 
 **Cost.** The first start after an upgrade is cold, and so is one after a node was killed while it warmed up. Exports that are never read to their end no longer warm a node.

@@ -9,7 +9,7 @@ but its locks keep a new column out until the transaction ends.
 **The fix.** HTTP tells no columns beforehand, so its statement is simply planned again. A described statement keeps its plan for its first run, if it was prepared in the same transaction,
 on a node that held its lease, and fields have only been added since. So it can lack only a field that was acknowledged after it was sent.
 
-**The tests.** `SessionTest.aStatementThatWasJustDescribed…` and `aStatementThatIsNotDescribed…` fail without the fix. The two between them hold the conditions.
+**The tests.** `SessionPlansTest.aStatementThatWasJustDescribed…` and `aStatementThatIsNotDescribed…` fail without the fix. The two between them hold the conditions.
 
 **The cost.** None was measured: a statement looks at the lease once more. A described statement still gets the error if its node was out of touch, or its index was made again. [Drivers then prepare it again](jdbc-statement-fails-for-good.md).
 

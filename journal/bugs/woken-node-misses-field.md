@@ -27,9 +27,9 @@ On a node that stays cut off, such a statement fails up to 4 s later than it did
 
 A node that stays cut off also gives the old mapping's error, such as 42P10, once the 4 s are over.
 
-**The first is fixed** (`repro/cheap_statements_stall_a_node_without_its_lease.py`). Now only a statement that waits for the lease asks for it, and a waiter is taken out directly. `SessionTest.aStatementThatNeedsNoLease…` failed before.
+**The first is fixed** (`repro/cheap_statements_stall_a_node_without_its_lease.py`). Now only a statement that waits for the lease asks for it, and a waiter is taken out directly. `SessionPlansTest.aStatementThatNeedsNoLease…` failed before.
 
-**So is the second** (`repro/prepared_query_outlasts_its_timeout_without_a_lease.py`). The time of a query's preparation now counts towards its first run, if that is in the same transaction. `SessionTest.theWaitForALease…` failed before.
+**So is the second** (`repro/prepared_query_outlasts_its_timeout_without_a_lease.py`). The time of a query's preparation now counts towards its first run, if that is in the same transaction. `SessionPlansTest.theWaitForALease…` failed before.
 
 **Attacked a third time.** The last two scripts passed. On a healthy cluster with a timeout of 1.5 s, nothing failed among 104 JDBC queries and `COPY`s, with cursors and idle transactions, and 1,000 queries in psycopg's pipelines. Nor did 150 over HTTP.
 On a node whose two peers were paused, a prepared query, a cursor and `COPY` ended at their timeout of 4.2 s, a cancellation was obeyed, and a query that waited as the peers woke was answered. Two edges were left:

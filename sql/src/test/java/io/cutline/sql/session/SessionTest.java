@@ -9,43 +9,18 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
-import io.cutline.core.expr.Expr;
-import io.cutline.core.settings.NodeSetting;
-import io.cutline.core.wire.Codec;
 import io.cutline.cut.Cuts;
-import io.cutline.exec.Engine;
 import io.cutline.exec.admission.Ticket;
-import io.cutline.plan.logical.Plan;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
-import io.cutline.sql.parse.SqlException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class SessionTest {
-    private static final String QUERY = "SELECT count(*) FROM orders";
-
-    private final FakeNode node = new FakeNode();
-    private final SqlService service = node.service();
-    private final Session session =
-            service.open(Map.of("user", "ann", "TimeZone", "Asia/Tokyo", "options", "-c cutline.cache=off"));
-
-    @AfterEach
-    void closingFreesEverything() {
-        session.close();
-        assertThat(node.holdsNothing()).isTrue();
-        assertThat(node.memory.used()).isZero();
-    }
-
+class SessionTest extends OneSession {
     @Test
     void rowsThatACursorGivesBackDoNotHaveTheirEffectsAgain() {
         node.firstRows = new Batch(1, List.of(Vector.of(Type.TEXT, List.of("first"))));
@@ -65,17 +40,6 @@ class SessionTest {
         run("SELECT count(*) FROM public.orders, pg_class");
         fails(QUERY, ErrorCode.UNSUPPORTED);
         fails("SELECT current_schema", ErrorCode.UNSUPPORTED);
-    }
-
-    @Test
-    void settingsThatOnlySavepointsKeepAreCharged() {
-        run("BEGIN");
-        for (int i = 0; i < 20; i++) {
-            run("SET app.note = '" + "x".repeat(100_000) + "'; SAVEPOINT s" + i);
-        }
-        assertThat(node.memory.used()).isGreaterThan(2_000_000);
-        run("RELEASE s0");
-        assertThat(node.memory.used()).isLessThan(300_000);
     }
 
     @Test
@@ -99,23 +63,6 @@ class SessionTest {
     }
 
     @Test
-    void aLongStatementIsChargedForAsLongAsItIsKept() {
-        String query = QUERY + " WHERE buyer_id IN (0" + ", 1".repeat(10_000) + ")";
-        run(query);
-        assertThat(node.memory.used()).isZero();
-
-        session.remember("kept", session.prepare(query, List.of()));
-        run(QUERY);
-        assertThat(node.memory.used()).isGreaterThan(1 << 20);
-        run("DEALLOCATE kept");
-        assertThat(node.memory.used()).isZero();
-
-        node.queryBytes = 1 << 20;
-        fails(query, ErrorCode.OUT_OF_MEMORY);
-        assertThat(node.memory.used()).isZero();
-    }
-
-    @Test
     void punctuationInTheNameOfAnEncodingIsIgnored() {
         run("SET client_encoding = '''utf-8'''");
         run("SET client_encoding = 'UTF_8'");
@@ -136,67 +83,6 @@ class SessionTest {
                 "'a, public, b'")) {
             fails("SET search_path = " + path, ErrorCode.UNSUPPORTED);
         }
-    }
-
-    @Test
-    void aSessionWhoseCursorsHoldTooMuchCanStartNothingNew() {
-        node.bytesOfACursor = NodeSetting.SESSION_MEMORY.value() / 3 * 2;
-        Result first = session.run(QUERY).next();
-        session.run(QUERY).next();
-        assertThatThrownBy(() -> run(QUERY)).hasMessageContaining("cutline.session_memory");
-        assertThatThrownBy(() -> session.chargeParameters(1)).hasMessageContaining("cutline.session_memory");
-
-        first.close();
-        assertThat(run(QUERY)).containsExactly("SELECT 0");
-    }
-
-    @Test
-    void manyShortStatementsAndTheParametersOfCursorsAreCharged() {
-        for (int i = 0; i < 2_000; i++) {
-            session.remember("s" + i, session.prepare(QUERY, List.of()));
-        }
-        long statements = node.memory.used();
-        assertThat(statements).isPositive();
-        session.chargeParameters(10 << 20);
-        assertThat(node.memory.used()).isGreaterThanOrEqualTo(statements + (10 << 20));
-
-        session.chargeParameters(0);
-        run("DEALLOCATE ALL");
-        assertThat(node.memory.used()).isZero();
-    }
-
-    @Test
-    void settingsAreChargedForAsLongAsTheyAreKeptOrCanComeBack() {
-        String set = "SET app.note = '" + "x".repeat(1 << 20) + "'";
-        run(set);
-        assertThat(node.memory.used()).isGreaterThan(1 << 20);
-        run("BEGIN; RESET ALL");
-        assertThat(node.memory.used()).isGreaterThan(1 << 20);
-        run("COMMIT");
-        assertThat(node.memory.used()).isZero();
-    }
-
-    @Test
-    void aStatementIsChargedForItsNameItsLiteralsAndItsFirstTokens() {
-        session.remember("n".repeat(1 << 20), session.prepare(QUERY, List.of()));
-        assertThat(node.memory.used()).isGreaterThan(1 << 20);
-        run("DEALLOCATE ALL");
-
-        session.remember("", session.prepare(QUERY + " WHERE status = '" + "x".repeat(1 << 20) + "'", List.of()));
-        assertThat(node.memory.used()).isGreaterThan(2 << 20);
-
-        session.remember("", session.prepare(QUERY + " WHERE buyer_id IN (0" + ",1".repeat(400) + ")", List.of()));
-        assertThat(node.memory.used()).isBetween(100L << 10, 1L << 20);
-    }
-
-    @Test
-    void aStatementStaysChargedWhileACursorHoldsIt() {
-        session.remember("", session.prepare(QUERY + " WHERE buyer_id IN (0" + ",1".repeat(5_000) + ")", List.of()));
-        Runnable release = session.hold("");
-        session.forget("");
-        assertThat(node.memory.used()).isGreaterThan(1 << 20);
-        release.run();
-        assertThat(node.memory.used()).isZero();
     }
 
     @Test
@@ -254,70 +140,6 @@ class SessionTest {
         }
         assertThat(run("SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET work_mem = '1MB'"))
                 .containsOnly("SET");
-    }
-
-    @Test
-    void anotherNodeReplaysRecentQueriesAndSkipsThoseThatFail() {
-        run("SELECT 1; SELECT count(*) FROM orders WHERE buyer_id = 7; SELECT count(*) FROM buyers");
-        run("SELECT count(*) FROM orders WHERE status = '" + "x".repeat(20_000) + "'");
-        session.execute(session.prepare("SELECT 1 FROM orders WHERE status = $1", List.of()), List.of("open"))
-                .next();
-        var codec = QueryReplay.RECENT.reply();
-        RecentQueries.Samples samples =
-                codec.decode(codec.encode(service.recentQueries().samples()));
-        assertThat(samples.all()).hasSize(3);
-
-        FakeNode returning = new FakeNode();
-        returning.drop("buyers");
-        SqlService its = returning.service();
-        its.recentQueries().adopt(samples);
-        assertThat(its.replay(Duration.ofHours(1), () -> true)).isPositive();
-        assertThat(returning.queries.stream()
-                        .map(query -> query.params().getFirst().value().toString())
-                        .distinct())
-                .containsExactlyInAnyOrder("7", "open");
-        assertThat(returning.holdsNothing()).isTrue();
-        assertThat(its.replay(Duration.ZERO, () -> true)).isZero();
-    }
-
-    @Test
-    void onlyAQueryThatWasAnsweredIsKeptForReplay() throws InterruptedException {
-        session.run(QUERY).next().close();
-        node.rowsStall = true;
-        assertThat(interrupted(() -> node.pass(Duration.ofMinutes(5)))).hasMessageContaining("statement_timeout");
-        assertThat(service.recentQueries().samples().all()).isEmpty();
-
-        node.rowsStall = false;
-        run(QUERY);
-        assertThat(service.recentQueries().samples().all()).hasSize(1);
-    }
-
-    @Test
-    void queriesThatAnOlderBuildNotedBeforeTheyRanAreNotReplayed() {
-        run(QUERY);
-        record OlderSamples(List<RecentQueries.Sample> all, int traffic) {}
-        byte[] older = Codec.of(OlderSamples.class)
-                .encode(new OlderSamples(service.recentQueries().samples().all(), 1));
-
-        SqlService returning = new FakeNode().service();
-        returning.recentQueries().adopt(QueryReplay.RECENT.reply().decode(older));
-        assertThat(returning.replay(Duration.ofHours(1), () -> true)).isZero();
-    }
-
-    @Test
-    void aFloodOfOneShapeLeavesTheOthersAndAllAreForgottenInADay() {
-        run("SELECT count(*) FROM buyers");
-        for (int i = 0; i < 100; i++) {
-            run(QUERY + " WHERE buyer_id = " + i);
-        }
-        RecentQueries.Samples samples = service.recentQueries().samples();
-        assertThat(samples.all()).hasSize(1 + 8);
-
-        node.now = node.now.plus(Duration.ofHours(23));
-        assertThat(service.replay(Duration.ofHours(1), () -> true)).isEqualTo(101);
-        node.now = node.now.plus(Duration.ofHours(2));
-        service.recentQueries().adopt(samples);
-        assertThat(service.recentQueries().samples().all()).isEmpty();
     }
 
     @Test
@@ -488,199 +310,6 @@ class SessionTest {
         assertThatThrownBy(fetch::join).hasMessageContaining("statement_timeout");
     }
 
-    private Throwable interrupted(Runnable interruption) throws InterruptedException {
-        CompletableFuture<?> running = CompletableFuture.runAsync(() -> run(QUERY), Thread::startVirtualThread);
-        node.waits.take();
-        interruption.run();
-        return running.handle((_, failure) -> failure).join();
-    }
-
-    @Test
-    void queriesThatDifferInLiteralsShareAPlanAcrossSessions() {
-        run("SELECT 1 FROM orders WHERE status = 'open' AND buyer_id IN (1, 2) AND created_at >= '1970-01-01'");
-        Plan first = lastQuery().plan();
-        try (Session other = service.open(Map.of())) {
-            other.run(
-                            "select 1 from orders where status='gone' and buyer_id in (3,4) and created_at >= '1970-01-01 00:00:01'")
-                    .next();
-        }
-        assertThat(lastQuery().plan()).isSameAs(first);
-        assertThat(lastQuery().params()).extracting(Expr.Literal::value).startsWith("gone", 3L, 4L, 1_000_000L);
-    }
-
-    @Test
-    void literalsStayWhereLiftingWouldChangeTheMeaning() {
-        run("SELECT buyer_id = 1 FROM orders GROUP BY buyer_id = 1");
-        run("SELECT 1 FROM orders WHERE true AND '2020-01-01 10:00' BETWEEN created_at::date AND created_at");
-        run("SELECT 1 FROM orders WHERE (1, 1) IN (SELECT buyer_id, amount_cents FROM orders ORDER BY 1, 2)");
-        assertThat(node.queries)
-                .allSatisfy(
-                        query -> assertThat(query.params()).as("only the time").hasSize(1));
-        assertThatExceptionOfType(SqlException.class)
-                .isThrownBy(() -> run("SELECT 1 FROM orders WHERE created_at > 'soon'"));
-    }
-
-    @Test
-    void parametersAreDeclaredOrInferred() {
-        Prepared prepared = session.prepare(
-                "SELECT $2 FROM suppliers WHERE rating > $1 LIMIT $3", Arrays.asList(Type.SMALLINT, null));
-        assertThat(prepared.parameterTypes()).containsExactly(Type.SMALLINT, Type.TEXT, Type.BIGINT);
-        session.execute(prepared, Arrays.asList(4L, null, 10L));
-        assertThat(lastQuery().params()).extracting(Expr.Literal::value).startsWith(4L, null, 10L);
-    }
-
-    @Test
-    void anUnknownNameIsLookedUpAfreshBeforeItIsRefused() {
-        node.catalogLags = true;
-        node.create("fresh", "a long");
-        run("SELECT a FROM fresh");
-        node.remap("fresh", "a long, b long");
-        run("SELECT b FROM fresh");
-        fails("SELECT c FROM fresh", ErrorCode.UNDEFINED_COLUMN);
-    }
-
-    @Test
-    void aNodeWithoutALeaseAnswersFromNoIndex() {
-        run("BEGIN ISOLATION LEVEL REPEATABLE READ;" + QUERY);
-        node.leaseLapsed = true;
-        node.cutOff = true;
-        fails(QUERY, ErrorCode.UNAVAILABLE);
-        run("ROLLBACK");
-        fails(QUERY, ErrorCode.UNAVAILABLE);
-        fails("SELECT column_name FROM information_schema.columns", ErrorCode.UNAVAILABLE);
-        run("SELECT 1; SELECT trouble FROM cutline.cuts");
-    }
-
-    @Test
-    void aStatementThatNeedsNoLeaseLeavesNobodyWaitingForOne() {
-        node.leaseLapsed = true;
-        node.cutOff = true;
-        run("SELECT 1");
-        session.execute(session.prepare("SELECT 2", List.of()), List.of()).close();
-        assertThat(node.leasesAwaited).isZero();
-    }
-
-    @Test
-    void theWaitForALeaseCountsTowardsTheTimeoutOfTheFirstRun() throws InterruptedException {
-        run("SET statement_timeout = '5s'");
-        node.leaseLapsed = true;
-        node.waitForLease = Duration.ofSeconds(4);
-        node.cutsStall = true;
-        Prepared prepared = session.prepare(QUERY, List.of());
-        // As psycopg's Sync after its Parse does.
-        session.endImplicit();
-        var running =
-                CompletableFuture.runAsync(() -> session.execute(prepared, List.of()), Thread::startVirtualThread);
-        node.waits.take();
-        node.pass(Duration.ofSeconds(1));
-        assertThat(running.orTimeout(1, TimeUnit.MINUTES)
-                        .handle((_, failure) -> failure)
-                        .join())
-                .hasMessageContaining("statement_timeout");
-    }
-
-    @Test
-    void aRenewedLeaseBringsNewsOfADeletion() {
-        node.catalogLags = true;
-        node.leaseLapsed = true;
-        node.drop("orders");
-        fails(QUERY, ErrorCode.INDEX_NOT_FOUND);
-    }
-
-    @Test
-    void andOfAFieldWithoutWhichAQueryWouldBeInvalid() {
-        addAFieldUnheard();
-        run("SELECT * FROM growing ORDER BY 2");
-        fails("SELECT * FROM growing ORDER BY 3", ErrorCode.INVALID_COLUMN_REFERENCE);
-    }
-
-    @Test
-    void orWouldBeDescribedWrongly() {
-        addAFieldUnheard();
-        session.execute(session.prepare("SELECT * FROM growing", List.of()), List.of())
-                .close();
-        assertThat(lastQuery().plan().types()).hasSize(2);
-    }
-
-    private void addAFieldUnheard() {
-        node.create("growing", "a long");
-        node.catalogLags = true;
-        node.leaseLapsed = true;
-        node.remap("growing", "a long, b long");
-        node.renewal = new CompletableFuture<Void>().completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
-    }
-
-    @Test
-    void aPreparedStatementFollowsItsIndex() {
-        Prepared prepared = session.prepare("SELECT tier FROM buyers", List.of());
-        node.create("buyers", "other long, tier keyword");
-        session.execute(prepared, List.of()).close();
-        assertThat(lastQuery().indices())
-                .containsExactly(Map.entry("buyers", node.state().indices().get("buyers")));
-        node.create("buyers", "tier long");
-        assertThatThrownBy(() -> session.execute(prepared, List.of()))
-                .hasMessageContaining("must not change result type");
-        node.drop("buyers");
-        assertThatThrownBy(() -> session.execute(prepared, List.of())).hasMessageContaining("does not exist");
-    }
-
-    @Test
-    void aFieldThatArrivesWithTheCutIsSelected() {
-        node.create("growing", "a long");
-        node.whileAcquiring = () -> node.remap("growing", "a long, b long");
-        run("SELECT * FROM growing");
-        assertThat(lastQuery().plan().types()).hasSize(2);
-    }
-
-    @Test
-    void aStatementThatWasJustDescribedKeepsItsColumnsWhenAFieldArrives() {
-        node.create("growing", "a long");
-        Prepared prepared = session.prepare("SELECT * FROM growing", List.of());
-        node.whileAcquiring = () -> node.remap("growing", "a long, b long");
-        session.execute(prepared, List.of()).close();
-        assertThat(lastQuery().plan().types()).hasSize(1);
-        assertOutOfDate(prepared);
-    }
-
-    @Test
-    void itDoesNotIfTheFieldMayHaveBeenAcknowledgedBeforeItWasSent() {
-        node.create("growing", "a long");
-        Prepared earlier = session.prepare("SELECT * FROM growing", List.of());
-        session.endImplicit();
-        node.remap("growing", "a long, b long");
-        assertOutOfDate(earlier);
-
-        node.catalogLags = true;
-        node.leaseLapsed = true;
-        node.cutOff = true;
-        node.remap("growing", "a long, b long, c long");
-        Prepared outOfTouch = session.prepare("SELECT * FROM growing", List.of());
-        node.cutOff = false;
-        assertOutOfDate(outOfTouch);
-    }
-
-    @Test
-    void norIfItsOwnFieldsHaveChanged() {
-        node.create("growing", "a long");
-        Prepared prepared = session.prepare("SELECT * FROM growing", List.of());
-        node.remap("growing", "a keyword, b long");
-        assertOutOfDate(prepared);
-    }
-
-    private void assertOutOfDate(Prepared prepared) {
-        assertThatThrownBy(() -> session.execute(prepared, List.of()))
-                .hasMessageContaining("must not change result type");
-    }
-
-    @Test
-    void aStatementThatIsNotDescribedTakesTheColumnsOfItsCut() {
-        node.create("growing", "a long");
-        Prepared prepared = session.prepareUndescribed("SELECT * FROM growing", List.of());
-        node.create("growing", "a keyword, b long");
-        session.execute(prepared, List.of()).close();
-        assertThat(lastQuery().plan().types()).hasSize(2);
-    }
-
     @Test
     void namedStatementsLastUntilDeallocated() {
         Prepared prepared = session.prepare(QUERY, List.of());
@@ -702,27 +331,5 @@ class SessionTest {
         assertThat(run("EXPLAIN " + QUERY + "; EXPLAIN (ANALYZE, COSTS off) " + QUERY))
                 .containsExactly("explanation", "analysis");
         assertThat(node.queries).hasSize(1);
-    }
-
-    private Engine.Query lastQuery() {
-        return node.queries.getLast();
-    }
-
-    /** For each statement its first value, or its tag if it gives no rows. */
-    private List<Object> run(String statements) {
-        List<Object> outcomes = new ArrayList<>();
-        session.run(statements).forEachRemaining(result -> {
-            try (result) {
-                outcomes.add(result.next().map(rows -> rows.row(0).getFirst()).orElse(result.tag(0)));
-            }
-        });
-        return outcomes;
-    }
-
-    private void fails(String statements, ErrorCode code) {
-        assertThatExceptionOfType(CutlineException.class)
-                .isThrownBy(() -> run(statements))
-                .extracting(CutlineException::code)
-                .isEqualTo(code);
     }
 }
