@@ -7,11 +7,14 @@ import java.util.OptionalLong;
  * A node whose code is not yet compiled falls behind a load that it will serve with ease a few seconds later. So the first time
  * that queries queue on a fresh node, those whose wait is up begin beyond the window, and are slow instead of refused. The same
  * goes for the backlog that an outage leaves. A real flood looks just the same at first, so this is bounded in work, and goes on
- * beyond its first seconds only until the queue has emptied or that bound is met. For the holder of {@link Admission}'s lock.
+ * beyond its first seconds only until the queue has emptied or that bound is met. Clients that each wait for their answer can stay
+ * under the bound for ever, so it also ends once the node has had the queries or the time to get warm. For the holder of {@link Admission}'s lock.
  */
 public final class ColdStart {
     private static final int WARM_AFTER_QUERIES = 2000;
     private static final long LASTS_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final long LONGEST_NANOS = Duration.ofSeconds(20).toNanos();
 
     /** What may run at once: this many, and as many more as would end in this time at the pace so far. */
     private static final int LEAST_BACKLOG = 32;
@@ -64,9 +67,14 @@ public final class ColdStart {
         return queuedNanos.isPresent() && nanos - queuedNanos.getAsLong() <= LASTS_NANOS;
     }
 
+    private boolean isOver(long nowNanos) {
+        return ended - endedBeforeQueue - stuck > WARM_AFTER_QUERIES
+                || nowNanos - queuedNanos.orElseThrow() > LONGEST_NANOS;
+    }
+
     /** Whether a query that came then, and has waited for as long as it may, should begin beside those that are running. */
     boolean excuses(long cameNanos, Duration maxWait, int running, long nowNanos) {
-        if (!(isEarly(cameNanos) || catchingUp) || maxWait.compareTo(LEAST_WAIT) < 0) {
+        if (!(isEarly(cameNanos) || catchingUp) || isOver(nowNanos) || maxWait.compareTo(LEAST_WAIT) < 0) {
             return false;
         }
         double perNano = (double) (ended - endedBeforeQueue) / Math.max(1, nowNanos - queuedNanos.orElseThrow());

@@ -197,6 +197,24 @@ class NoCollapseTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {12, 400})
+    void freshNodesRefuseAFloodOfSuchClientsOnceTheyAreWarm(int cpuMillis) {
+        SimulatedLoad load = new SimulatedLoad(0, ColdStart::ofFreshNode);
+        Kind kind = new Kind(9, 1, cpuMillis);
+        for (int client = 0; client < 5 * capacity(List.of(kind)); client++) {
+            load.sim.after(Duration.ofMillis(client % 5000), () -> askWithPauses(load, kind));
+        }
+        load.sim.run(ofSeconds(50));
+
+        assertThat(load.outcomes).anyMatch(one -> !one.answered());
+        assertThat(millisAt(0.99, load.sent(30, 40, _ -> true))).isBetween(1.0, 2200 + 3.0 * cpuMillis);
+    }
+
+    private static void askWithPauses(SimulatedLoad load, Kind kind) {
+        load.send(kind, () -> load.sim.after(Duration.ofMillis(500), () -> askWithPauses(load, kind)));
+    }
+
     private static void askAgainAndAgain(SimulatedLoad load) {
         load.send(MIX.get(1), () -> askAgainAndAgain(load));
     }
