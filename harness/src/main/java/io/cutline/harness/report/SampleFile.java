@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** Every request of a run as a line of CSV, for finding out when the slow ones came and where they went. */
 public final class SampleFile {
-    private static final String HEADER = "planned_ms,node,took_ms,ok,kind,count,cut_age_ms";
+    private static final String HEADER = "planned_ms,node,took_ms,ok,kind,count,cut_age_ms,sent_late_ms";
 
     private SampleFile() {}
 
@@ -31,11 +31,12 @@ public final class SampleFile {
         double tookMillis = (timing.done() - timing.planned()) / 1e6;
         return String.format(
                 Locale.ROOT,
-                "%.1f,%d,%.1f,%b,%s",
+                "%.1f,%d,%.1f,%b,%s,%.1f",
                 timing.planned() / 1e6,
                 timing.node(),
                 tookMillis,
                 sample.ok(),
-                rest);
+                rest,
+                (timing.sent() - timing.planned()) / 1e6);
     }
 }
