@@ -7,6 +7,7 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.raft.CheckedFile;
+import io.cutline.server.rehearsal.FirstLoad;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.sql.session.QueryReplay;
 import io.cutline.sql.session.RecentQueries;
@@ -46,6 +47,7 @@ final class WarmUp implements AutoCloseable {
     private final JoinIndices joinIndices;
     private Samples saved = Samples.NONE;
     private volatile boolean over;
+    private volatile boolean closed;
 
     WarmUp(SqlService sql, JoinIndices joinIndices, Path file) {
         this.joinIndices = joinIndices;
@@ -73,6 +75,7 @@ final class WarmUp implements AutoCloseable {
         over = true;
         save();
         thread.repeat(SAVE_EVERY, this::save);
+        new FirstLoad(cluster, file.resolveSibling("rehearsal"), thread, () -> !closed).watch();
     }
 
     private void warmUp(ClusterNode cluster, List<String> seeds) {
@@ -160,6 +163,7 @@ final class WarmUp implements AutoCloseable {
 
     @Override
     public void close() {
+        closed = true;
         thread.close();
         save();
     }
