@@ -25,6 +25,9 @@ final class Processes {
     private static final long MAX_DEFAULT_HEAP_MB = 3072;
     private static final long MIN_DEFAULT_HEAP_MB = 512;
 
+    /** From here on the JVM would start twelve compiler threads, where it otherwise has at most four. */
+    private static final int MANY_CORES = 16;
+
     private Processes() {}
 
     /**
@@ -154,10 +157,15 @@ final class Processes {
         return Math.clamp(memoryMb / 2 / nodes, MIN_DEFAULT_HEAP_MB, MAX_DEFAULT_HEAP_MB) + "m";
     }
 
-    /** Left alone, each node would take the whole machine. It gets twice its share, as the others are not always busy. */
+    /**
+     * Left alone, each node would take the whole machine. It gets twice its share, as the others are not always busy. Its compilers
+     * get no more than their share, since all nodes are cold together (journal/first-joins.md).
+     */
     private static String coreFlags(int nodes) {
         int machine = Runtime.getRuntime().availableProcessors();
         int cores = Math.clamp(2L * machine / nodes, 1, machine);
-        return "-XX:ParallelGCThreads=" + Math.clamp(cores, 2, 8) + " -Dcutline.cores=" + cores;
+        String compilers =
+                machine < MANY_CORES ? "" : " -XX:CICompilerCount=" + Math.clamp(3L * machine / (4L * nodes), 3, 12);
+        return "-XX:ParallelGCThreads=" + Math.clamp(cores, 2, 8) + compilers + " -Dcutline.cores=" + cores;
     }
 }
