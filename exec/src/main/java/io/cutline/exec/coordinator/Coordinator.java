@@ -22,6 +22,7 @@ record Coordinator(
         EngineSettings settings,
         ExchangeManager exchanges,
         Locator locator,
+        NumberTries tries,
         Worker worker,
 
         SampleCache samples,
@@ -54,6 +55,7 @@ record Coordinator(
                 settings.within(limit.get().value()),
                 exchanges,
                 locator,
+                tries,
                 worker,
                 samples,
                 idleCursors,

@@ -54,11 +54,15 @@ final class NumberedScans {
             try (Memory _ = context.memory()) {
                 T result = work.apply(context);
                 scans.coordinator().counters().byNumbers().increment();
+                scans.coordinator().tries().noteServed(scans.query().plan());
                 return Optional.of(result);
             } catch (Declined e) {
                 reports.forEach(ScanReport::decline);
                 if (pauseMillis * DOCUMENTS_PER_PAUSED_MILLI > scans.mostDocumentsOfAWorker()) {
                     scans.coordinator().counters().declined().increment();
+                    if (pauseMillis == FIRST_PAUSE_MILLIS && !scans.isForced()) {
+                        scans.coordinator().tries().noteDeclined(scans.query().plan());
+                    }
                     scans.note("A join went by its keys and not by numbers, since " + e.getMessage());
                     return Optional.empty();
                 }

@@ -94,6 +94,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 settings,
                 exchanges,
                 locator,
+                new NumberTries(),
                 worker,
                 new SampleCache(pool.child(MemoryUse.PLANS)),
                 new IdleCursors(pool.child(MemoryUse.QUERIES), host.scheduler()),

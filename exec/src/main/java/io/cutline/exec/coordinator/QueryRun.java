@@ -204,12 +204,16 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleCursors.Curso
                     spill) {
                 Effort.under(control::checkpoint, this::planAndRun);
             } finally {
+                coordinator.tries().leave(this);
                 place.leave();
             }
         }
 
         private void planAndRun() {
             control.checkpoint();
+            if (!coordinator.tries().mayTry(query.plan(), this)) {
+                scans.doWithoutNumbers();
+            }
             Subqueries subqueries = new Subqueries(
                     query, query.plan(), scans, each -> runnerFor(each).onlyRow());
             PipelineRunner last = null;
@@ -286,6 +290,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleCursors.Curso
 
         private boolean answer(Batch rows) {
             answering = true;
+            coordinator.tries().leave(this);
             // A query that goes at its reader's pace gives up its place, or open cursors could stop all others.
             output.put(rows, place::leave);
             return true;

@@ -92,6 +92,7 @@ final class Scans implements PhysicalPlanner.Counts {
     private final Map<String, Double> documents = new ConcurrentHashMap<>();
     private final Map<String, Integer> workers = new ConcurrentHashMap<>();
     private volatile boolean draining;
+    private volatile boolean withoutNumbers;
 
     /** Only one thread can wait for an idle reader. */
     private volatile boolean onTwoThreads;
@@ -123,6 +124,7 @@ final class Scans implements PhysicalPlanner.Counts {
     Scans apart(Memory itsMemory) {
         Scans other = new Scans(coordinator, query, control, itsMemory, lowMemory, Optional.empty());
         other.nowMicros = nowMicros;
+        other.withoutNumbers = withoutNumbers;
         return other;
     }
 
@@ -433,10 +435,17 @@ final class Scans implements PhysicalPlanner.Counts {
         return Math.clamp(nodes / Math.max(1, groups.getFirst().readers().size()), 1, groups.size());
     }
 
+    /** Before it is planned. */
+    void doWithoutNumbers() {
+        withoutNumbers = true;
+        note("Numbers were not tried, since they had been declined and another query was trying them");
+    }
+
     /** A session that says how keys are to travel means the keys themselves. No numbers are kept for a named cut. */
     @Override
     public boolean mayNumber() {
         return !lowMemory
+                && !withoutNumbers
                 && query.cut().name().isEmpty()
                 && coordinator.settings().numbering() != KeyNumbering.OFF
                 && query.dynamicFilterMode() == Engine.DynamicFilterMode.AUTO;

@@ -6,6 +6,7 @@ import static io.cutline.exec.coordinator.Plans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -30,12 +31,15 @@ import io.cutline.shard.numbering.NumberScanner;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.numbering.Selection;
+import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
@@ -66,6 +70,8 @@ class IndexJoinTest {
     private TestCluster cluster;
     private volatile boolean declining;
     private volatile boolean comesSoon;
+    private volatile CompletableFuture<Void> held = CompletableFuture.completedFuture(null);
+    private final CompletableFuture<Void> isHeld = new CompletableFuture<>();
     private volatile List<NumberSet> lastSets = List.of();
 
     enum Mishap {
@@ -393,6 +399,65 @@ class IndexJoinTest {
         });
     }
 
+    @Test
+    void whileOneQueryTriesDeclinedNumbersAgainAnotherGoesStraightToTheKeys() throws IOException {
+        start(TestCluster.SETTINGS);
+        Plan join = count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS));
+        declining = true;
+        assertThat(analysisOf(join)).contains("went by its keys");
+
+        declining = false;
+        held = new CompletableFuture<>();
+        var trying = CompletableFuture.supplyAsync(() -> analysisOf(join), Thread::startVirtualThread);
+        isHeld.join();
+        assertThat(analysisOf(join)).contains("Numbers were not tried").doesNotContain("as numbers");
+        held.complete(null);
+
+        assertThat(trying.join()).contains("joined by a join index");
+    }
+
+    @Test
+    void aNodeThatIsWarmingHasItsTwinsSampleAndScan() throws IOException {
+        Readiness warming = new Readiness() {
+            @Override
+            public boolean isWarming(UUID index) {
+                return true;
+            }
+        };
+        List<LuceneShardStore> stores = new ArrayList<>();
+        cluster = new TestCluster(
+                folder, TestCluster.SETTINGS.with(KeyNumbering.AUTO), ProjectionMode.AUTO, (node, store) -> {
+                    stores.add((LuceneShardStore) store);
+                    return !node.equals("n0")
+                            ? store.joinIndices()
+                            : new JoinIndices() {
+                                @Override
+                                public Readiness readiness() {
+                                    return warming;
+                                }
+                            };
+                });
+        load("suppliers", SUPPLIERS, IndexJoinTest::keyOfSupplier);
+        load("orders", ORDERS, IndexJoinTest::keyOfOrder);
+
+        analysisOf("n0", count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)));
+
+        assertThat(stores.getFirst().cachedBytes()).isZero();
+        assertThat(stores.get(1).cachedBytes()).isPositive();
+    }
+
+    private String analysisOf(Plan countOfPairs) {
+        return analysisOf("n3", countOfPairs);
+    }
+
+    private String analysisOf(String node, Plan countOfPairs) {
+        try (Execution execution = cluster.start(node, countOfPairs)) {
+            assertThat(TestCluster.rows(execution))
+                    .containsExactly(List.of((long) joinedOrders(Kind.INNER).size()));
+            return String.join("\n", execution.analysis());
+        }
+    }
+
     private static NumberSet noneAmong(int lostNumbers, Extent known) {
         Extent stale = new Extent(known.name(), known.count() + lostNumbers, ~known.digest(), known.next());
         return NumberSet.of(stale, new int[0], new int[0]);
@@ -409,8 +474,13 @@ class IndexJoinTest {
         public JoinScanner scanner(UUID index, ScanSpec spec, List<IndexJoin> joins, MemoryAccount memory) {
             lastSets = joins.getFirst().sets();
             JoinScanner scanner = real.scanner(index, spec, joins, memory);
-            return (readers, from, to, account) ->
-                    declining ? Optional.empty() : scanner.open(readers, from, to, account);
+            return (readers, from, to, account) -> {
+                if (!held.isDone()) {
+                    isHeld.complete(null);
+                    CpuScheduler.await(held);
+                }
+                return declining ? Optional.empty() : scanner.open(readers, from, to, account);
+            };
         }
 
         @Override

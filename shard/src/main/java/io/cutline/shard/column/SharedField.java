@@ -42,9 +42,9 @@ public final class SharedField {
         return siblings.apply(other);
     }
 
-    /** Whether a scan has used postings of this column, so that a new segment should have them ready. */
+    /** Whether a scan has used postings of this column, or the first may well, so that a new segment should have them ready. */
     boolean wantsPostings() {
-        return wantsPostings;
+        return wantsPostings || (speculative && dictionary != null);
     }
 
     /** A small number that no other current field of the index has. */

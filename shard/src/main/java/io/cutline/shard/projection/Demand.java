@@ -52,6 +52,14 @@ final class Demand {
     /** It also waits a tick for so many rows. Its scans may be joins whose origin is being numbered, and a build takes as long. */
     private static final int ROWS_PER_TICK = 1 << 21;
 
+    /**
+     * A small join index waits a tick for so many rows, but only a few. By then it has heard of most columns, and the cold first joins,
+     * which can do without it, have had the cores.
+     */
+    private static final int JOINED_ROWS_PER_TICK = 1 << 19;
+
+    private static final int MOST_TICKS_BEFORE_JOIN_INDEX = 4;
+
     private static final int TICKS_UNTIL_AWAITED = 2;
     private static final int SCANS_OF_TAKEOVER = 200;
     private static final int TICKS_OF_TAKEOVER = 20;
@@ -459,9 +467,16 @@ final class Demand {
         return learner == null
                 ? scansSinceBuild.get() >= LEAST_SCANS + Math.min(MOST_SCANS, rows / ROWS_PER_SCAN)
                         && askedAtTick - firstAskedAtTick >= rows / ROWS_PER_TICK
-                : (scansSinceBuild.get() > 0 || keeper.projection().isPresent())
+                : ((scansSinceBuild.get() > 0 && hasWaitedForJoins(rows))
+                                || keeper.projection().isPresent())
                         && !learner.isStarting()
                         && !learner.isFull();
+    }
+
+    private boolean hasWaitedForJoins(long rows) {
+        return large
+                || workshop.tick() - firstAskedAtTick
+                        >= Math.min(MOST_TICKS_BEFORE_JOIN_INDEX, rows / JOINED_ROWS_PER_TICK);
     }
 
     /** Frees the projection as soon as no scan is reading it. */
