@@ -31,10 +31,8 @@ import io.cutline.shard.numbering.NumberScanner;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.numbering.Selection;
-import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -416,42 +414,8 @@ class IndexJoinTest {
         assertThat(trying.join()).contains("joined by a join index");
     }
 
-    @Test
-    void aNodeThatIsWarmingHasItsTwinsSampleAndScan() throws IOException {
-        Readiness warming = new Readiness() {
-            @Override
-            public boolean isWarming(UUID index) {
-                return true;
-            }
-        };
-        List<LuceneShardStore> stores = new ArrayList<>();
-        cluster = new TestCluster(
-                folder, TestCluster.SETTINGS.with(KeyNumbering.AUTO), ProjectionMode.AUTO, (node, store) -> {
-                    stores.add((LuceneShardStore) store);
-                    return !node.equals("n0")
-                            ? store.joinIndices()
-                            : new JoinIndices() {
-                                @Override
-                                public Readiness readiness() {
-                                    return warming;
-                                }
-                            };
-                });
-        load("suppliers", SUPPLIERS, IndexJoinTest::keyOfSupplier);
-        load("orders", ORDERS, IndexJoinTest::keyOfOrder);
-
-        analysisOf("n0", count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)));
-
-        assertThat(stores.getFirst().cachedBytes()).isZero();
-        assertThat(stores.get(1).cachedBytes()).isPositive();
-    }
-
     private String analysisOf(Plan countOfPairs) {
-        return analysisOf("n3", countOfPairs);
-    }
-
-    private String analysisOf(String node, Plan countOfPairs) {
-        try (Execution execution = cluster.start(node, countOfPairs)) {
+        try (Execution execution = cluster.start("n3", countOfPairs)) {
             assertThat(TestCluster.rows(execution))
                     .containsExactly(List.of((long) joinedOrders(Kind.INNER).size()));
             return String.join("\n", execution.analysis());

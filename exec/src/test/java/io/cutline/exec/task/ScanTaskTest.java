@@ -2,6 +2,7 @@ package io.cutline.exec.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.data.Batch;
@@ -22,8 +23,11 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
+import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.store.LuceneShardStore;
+import io.cutline.simulation.Simulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -77,6 +81,28 @@ class ScanTaskTest {
         ScanReply.Page served = scan(new LateBatch(-1, 0, Scanner.Sharing.NONE_YET), false);
         assertThat(keysIn(served)).isNotEmpty();
         assertThat(served.refusals()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWorkerThatIsWarmingLeavesSamplesToItsTwins(boolean warming) throws IOException {
+        Readiness readiness = Reflection.newProxy(Readiness.class, (_, _, _) -> warming);
+        JoinIndices indices = Reflection.newProxy(JoinIndices.class, (_, _, _) -> readiness);
+        try (ShardStore store = new LuceneShardStore(System::nanoTime);
+                Shard shard = store.open(folder, new ShardStore.Settings(TARGET.index(), 0, 0, 1), _ -> {});
+                Worker worker = new Worker(
+                        (_, _, _) -> Optional.of(shard),
+                        Reflection.newProxy(
+                                ShardStore.class,
+                                (_, method, args) ->
+                                        method.getName().equals("joinIndices") ? indices : method.invoke(store, args)),
+                        new Simulation(0).start("node"),
+                        () -> Memory.ofNode(1L << 30),
+                        new CpuScheduler(1),
+                        PAGE_BYTES)) {
+            var all = new ScanSpec(List.of(KEY), Expr.TRUE, List.of(), List.of(0));
+            assertThat(worker.sample(TARGET, all, START).shards()).isEqualTo(warming ? 0 : 1);
+        }
     }
 
     private static List<Object> keysIn(ScanReply.Page page) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +36,19 @@ class FirstLoadTest {
             assertThat(one.store.dictionaryBytes()).isPositive();
             one.background.pass(60);
             assertThat(one.store.dictionaryBytes()).isZero();
+        }
+    }
+
+    @Test
+    void theFirstLookUpOfAKeywordBuildsNothing() throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.put(0, 2000);
+            one.shard.commit();
+            long bytes = one.store.cachedBytes();
+
+            var spec = new ScanSpec(OneShard.COLUMNS, Expr.TRUE, List.of(OneShard.keys(LongStream.of(7))), List.of(2));
+            assertThat(one.rows(spec, 1999)).hasSize(1);
+            assertThat(one.store.cachedBytes()).isEqualTo(bytes);
         }
     }
 
