@@ -23,6 +23,7 @@ from promise_lab import PRODUCT, Lab, enter, now, say
 
 FIRST_OF_OLDEST_LEVEL = "10d010e9"
 PROMISE = "upgrade"
+AS_IF_LARGE = "-Dcutline.key_numbers=on -Dcutline.projections=on"
 
 
 def built_from_history(commit: str) -> str:
@@ -37,6 +38,11 @@ def built_from_history(commit: str) -> str:
 
 def contents(folder: str) -> dict[Path, bytes]:
     return {path: hashlib.sha1(path.read_bytes()).digest() for path in Path(folder).rglob("*") if path.is_file()}
+
+
+def joins_by_numbers(lab: Lab, n: int) -> float:
+    lines = str(lab.call(n, "GET", "/metrics")[1]).splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith("cutline_joins_by_numbers"))
 
 
 class Steps(Faults):
@@ -142,7 +148,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--load", type=float, default=0.1)
     parser.add_argument("--beside", default="schema", help="as for promise_check.py; `features` wants six cores")
-    parser.add_argument("--opts", default="-Dcutline.cores=2 -Dcutline.key_numbers=on -XX:TieredStopAtLevel=1")
+    parser.add_argument("--opts", default=f"-Dcutline.cores=2 -XX:TieredStopAtLevel=1 {AS_IF_LARGE}")
     args = parser.parse_args()
     Steps.earlier = args.earlier or built_from_history(FIRST_OF_OLDEST_LEVEL)
     enter()
@@ -162,6 +168,7 @@ def main() -> None:
         if not steps.deal(step):
             break
         time.sleep(5)
+        say("joins by a join index, since each node's start:", [joins_by_numbers(lab, n) for n in lab.nodes])
     clients.end()
     lab.kill(*lab.nodes)
     Path(f"{lab.dir}/record").write_bytes(pickle.dumps(clients.record))
