@@ -27,7 +27,23 @@ If the command is cut short, some folders are stamped, and the first of those no
 | Move a plan's unreadable steps to the coordinator, as 2b570f3 did | No step needs it yet. A planner that gains one asks `WireLevel.allows`. |
 | Let `OLDEST` rise without a full stop | An empty folder of a build that is too new could not be told from one of a cluster that has risen. |
 
-**A build that is too new.** Started on one folder of a running cluster of ba9da66c, 10d010e9 stamped it, was refused by its peers, and left no way back. A node on an unstamped folder now opens nothing while a seed refuses its version, unless it has met a peer of its own build.
+**A build that is too new.** By its code, 10d010e9 stamps a folder even if its peers are of ba9da66c and refuse it, which leaves no way back. A node on an unstamped folder now opens nothing while a seed refuses its version, unless it has met a peer of its own build.
+
+**What was run.** `repro/rolling_upgrade.py`: four nodes on three cores, about 100 writes and 14 queries a second, with losses of power, kills and a way back. Each seed had one whole run.
+The last two force the join index, and the last three also cut `finish-upgrade` short. No answer was wrong, no write was lost, and no query to a sound node failed.
+
+| seed | from, to | writes, answers | longest stall of writes, oldest cut | verdict |
+| --- | --- | --- | --- | --- |
+| 1 | 10d010e9, b242aa46 | 36,170, 5,001 | 1.0 s, 2.5 s | ok |
+| 2 | e4ffec7f, and that with a made-up level 8, which has new fields in both logs and the roster | 40,712, 5,669 | 1.8 s, 2.4 s | ok |
+| 3 | 10d010e9, d02d2101 | 46,862, 6,526 | 2.4 s, 3.4 s | ok |
+| 4 | 10d010e9, 16c5704d | 49,787, 6,930 | 3.5 s, 4.0 s | **P4**: between faults, cuts were 1.68 s old at p99, and 1.5 is promised |
+
+Seed 4's old cuts lie in two spells of under a second, when every node had the new build. Other work had come onto the same cores: the median query took 100 to 578 ms in that half of the run, and 21 to 62 near its start and end.
+So starvation is the likely cause, but that was not shown. A node of b242aa46 beside two of ba9da66c was tried by hand: it said why it waits, no file changed, and ba9da66c opened the folder again.
+
+**A wrong start.** Seed 1 was first begun from b6c57f5b by mistake, with the clients for features too, and was stopped unjudged. That commit has the wire version of 10d010e9 and another `ScanSpec`, so scans between them failed: the last hole in the first table.
+Those clients also filled the three cores, and have been left out since.
 
 **Cost.** A call grows by five bytes and a reply by four, and each record and constant costs one more comparison. That was not timed.
 
