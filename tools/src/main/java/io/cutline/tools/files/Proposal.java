@@ -36,9 +36,9 @@ final class Proposal {
     private static final Set<String> STRINGS = Set.of("date", "keyword", "text");
     private static final Map<String, String> NARROWER = Map.of("double", "long", "text", "keyword", NESTED, EMPTY);
 
-    /** As text, these are in another order than what they stand for. */
+    /** As text, these do not compare with each other, or with a query's literal, as what they stand for does. */
     private static final Pattern MISORDERED =
-            Pattern.compile("-?(0|[1-9]\\d*)\\.\\d\\d|(?!\\d{4})" + ColumnSurvey.SOME_DATE);
+            Pattern.compile("-?(0|[1-9]\\d*)\\.\\d\\d|(?!\\d{4}-\\d\\d-\\d\\d)" + ColumnSurvey.SOME_DATE);
 
     private final Map<String, String> declared;
     private final Map<String, String> chosen;

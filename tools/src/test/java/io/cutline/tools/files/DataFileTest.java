@@ -102,6 +102,8 @@ class DataFileTest {
                 arguments("{\"v\":1.5}\n{\"v\":9007199254740993}", "more digits", "--type v=double", "{v=double}"),
                 arguments("{\"v\":\"9\"}\n{\"v\":\"19.99\"}", "line 2", "--type v=double", "{v=double}"),
                 arguments("{\"v\":\"3/4/2024\"}", "line 1", "--type v=keyword", "{v=keyword}"),
+                arguments("{\"v\":\"2024/03/04\"}", "line 1", "--type v=keyword", "{v=keyword}"),
+                arguments("{\"v\":\"2024-3-4\"}", "line 1", "--type v=keyword", "{v=keyword}"),
                 arguments("n;v\n1;12.000\n", "line 2 has \"12.000\" in v", "--decimal COMMA", "'v':12000}"),
                 arguments("n,v\n1,12.000\n", "line 2 has \"12.000\" in v", "--decimal POINT", "'v':12.000}"),
                 arguments("n,v\n1,\"1,2\"\n", "line 2 has \"1,2\" in v", "--decimal COMMA", "'v':1.2}"),
