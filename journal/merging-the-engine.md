@@ -28,7 +28,7 @@ The conflicts were committed as they were, and resolved module by module. So the
 | The warm-up repeats nothing harmful | `QueryReplayTest` |
 | Loops spend `Effort`, on every thread of a task | `CpuSchedulerTest`, `JoinOrderTest`, `SlowPlanningTest` |
 | No core is given up under a lock | `CodedKeysTest`. The suspicion was false |
-| Memory is charged first | `RegexMemoryTest`, `SessionTest`, `NumberedKeysTest` |
+| Memory is charged first | `RegexMemoryTest`, `SessionTest`. `NumberedKeysTest` went with the translation of keys, in 1022d180 |
 | Tables use `SeededHash`, and coded text is not spelled out for it | `ArrayValuesTest`, `CodedKeysTest` |
 | Each index has a write window, also under an alias | `BulkEndpointTest` |
 | One message is one transaction | `SessionTest` |

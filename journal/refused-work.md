@@ -51,9 +51,9 @@ Unless its row says so, none of these was staged again here. That f5f98ea has th
 
 Its other changes to the fault check serve its features, or only count failures by their kind.
 
-The last checks also left these small ones, with no script. No fix was tried.
+The last checks also left these small ones, with no script.
 
 - Seen, and since fixed: a regular expression with a range that PostgreSQL rejects, such as `[\d-a]`, was taken (`TemplatesAndPatternsTest`). An infinite timestamp in binary got 22008 and not 0A000 (`ValuesTest` in `server`).
-- Seen: a password with U+200B cannot log in through libpq, and setting one of only soft hyphens gives 500.
+- Seen, and since refused when they are set (`VerifierTest`): a password with U+200B could not log in through libpq, and one of only soft hyphens gave 500.
 - Seen once, and not traced: a node's death just as another's disk stopped erring left no cut until it was restarted, 15 s later. Ten bulks got 404 in one upgrade from f5f98ea, the first of them before it.
-- By reading: the update `{"o": {"g": null}}` of the source `{"o.g": 2}` leaves the column at 2. If the metadata forgets that an index was lowered to no replicas, `accept-data-loss` may prefer a stale one.
+- By reading: the update `{"o": {"g": null}}` of the source `{"o.g": 2}` leaves the column at 2. If the metadata forgets that an index was lowered to no replicas, `accept-data-loss` may prefer a stale one. Both were later staged and fixed (`update_misses_the_other_spelling.py`, `metadata_loss_ignores_a_live_node.py lowered`).

@@ -4,6 +4,7 @@ import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
+import com.ongres.stringprep.Tables;
 import io.cutline.core.ErrorCode;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -25,6 +26,8 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
         if (!hasValidLength(password)) {
             throw ErrorCode.BAD_REQUEST.error(
                     "a password has ", MIN_PASSWORD_LENGTH, " to ", MAX_PASSWORD_LENGTH, " characters");
+        } else if (password.contains("\u200b")) {
+            throw ErrorCode.BAD_REQUEST.error("a password cannot have U+200B, which drivers read in different ways");
         }
         return derive(password, ScramFunctions.salt(SALT_BYTES, RANDOM), ITERATIONS);
     }
@@ -74,8 +77,9 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
         return new Verifier(ITERATIONS, Arrays.copyOf(noise, SALT_BYTES), noise, noise);
     }
 
+    /** Clients leave out invisible characters, so some other must be there. */
     private static boolean hasValidLength(String password) {
-        return password.length() >= MIN_PASSWORD_LENGTH && password.length() <= MAX_PASSWORD_LENGTH;
+        return password.length() >= MIN_PASSWORD_LENGTH && password.length() <= MAX_PASSWORD_LENGTH && !password.codePoints().allMatch(Tables::mapToNothing);
     }
 
     private static Verifier derive(String password, byte[] salt, int iterations) {
