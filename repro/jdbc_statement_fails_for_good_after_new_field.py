@@ -30,7 +30,7 @@ with Cluster(1) as c:
     c.load("orders", 10, lambda i: {"id": i})
     source = f"{c.dir}/Client.java"
     with open(source, "w") as f: f.write(CLIENT)
-    java = os.path.join(os.environ["JAVA_HOME"], "bin", "java") if "JAVA_HOME" in os.environ else "java"
+    java = subprocess.check_output(["bash", "-c", '. "$0" && find_jdk && printf %s "$JAVA_HOME/bin/java"', f"{PRODUCT}/bin/jdk.sh"], text=True)
     client = subprocess.Popen([java, "-cp", drivers[-1], source, c.nodes[0]["sql"]], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def ask():

@@ -1,72 +1,78 @@
-"""The node that runs accept-data-loss is paused part-way. When it wakes, it forces voters that the group has long outgrown.
+"""The node that runs accept-data-loss is paused after the metadata has taken its change. When it wakes, it forces voters that the group has long outgrown.
 
-The index is intact and its nodes are up, so the command should drop nothing. It is run just after the index's only node has restarted,
-as the manual advises. During the pause the index gets two replicas. With the argument `control` the node is paused after the command.
-"""
-import itertools, sys
-from lib import *
+The index has lost one of its two nodes. During the pause the command is repeated on another node, and the index gets three replicas and another leader."""
 
-HOLDER, ADMIN = 2, 3
-control = "control" in sys.argv
-acknowledged, writing = [], True
+import itertools
+import operator
+import threading
+import time
+from pathlib import Path
 
-def write(c, writer):
-    for i in itertools.count():
-        if not writing: return
+from lib import Cluster, brief, say, spawn
+from verdict import end, must
+
+ADMIN, ACCEPT = 3, "/books/_accept_data_loss"
+acknowledged: list[str] = []
+done = threading.Event()
+
+
+def write(c: Cluster, writer: int) -> None:
+    for i in itertools.takewhile(lambda _: not done.is_set(), itertools.count()):
         status, reply = c.bulk(writer % 3, "books", [(f"{writer}-{i}-{k}", {"n": k}) for k in range(20)], timeout=5)
-        if status == 200: acknowledged.extend(item["index"]["_id"] for item in reply["items"] if item["index"]["status"] == 201)
+        if status == 200:
+            acknowledged.extend(item["index"]["_id"] for item in reply["items"] if item["index"]["status"] == 201)
 
-def state(c, n):
-    return c.call(ADMIN, "GET", "/_cat/nodes?format=json")[1][n]["state"]
 
-def accept_loss_and_pause(c):
-    """True if the command found the restarted replicas without a leader. The pause comes once it has asked the metadata for its change."""
-    log = open(f"{c.dir}/n{ADMIN}.log"); log.read()
-    command = spawn(lambda: say("accept-data-loss:", brief(c.call(ADMIN, "POST", "/books/_accept_data_loss", timeout=200))))
-    text = ""
-    while "to index [books]: [GroupChange" not in text:
-        if not command.is_alive(): return False
-        time.sleep(.001); text += log.read()
-    if control: command.join()
-    time.sleep(.005); c.signal(ADMIN, "STOP")
-    time.sleep(.2)
-    if not control and not command.is_alive():
-        c.signal(ADMIN, "CONT"); return False
-    return True
+def problems(c: Cluster, node: int) -> str:
+    return str(c.call(node, "GET", "/_cluster/health")[1]["problems"])
 
-with Cluster(4, "512m") as c:
-    c.call(0, "PUT", f"/_nodes/n{ADMIN}/_drain")
-    c.create("books", 4, {"n": "long"}, replicas=0)
-    c.call(ADMIN, "POST", "/books/_accept_data_loss")
-    for attempt in range(4):
-        for _ in range(6): c.bulk(0, "books", [(i, {"n": i}) for i in range(5000)])
-        c.stop(HOLDER)
-        while state(c, HOLDER) != "down": time.sleep(.1)
-        starting = spawn(c.start, HOLDER)
-        while state(c, HOLDER) == "down": time.sleep(.02)
-        paused = accept_loss_and_pause(c)
-        starting.join()
-        if paused: break
-    if not paused:
-        print("could not stage: the pause missed the command"); sys.exit(2)
-    say("paused the node that runs the command")
-    c.call(0, "PUT", "/books/_settings", {"number_of_replicas": 2})
+
+def pause_once_thawed(c: Cluster, command: threading.Thread) -> None:
+    """Each node stores a state before it acts on it. That names the index once more while it is frozen, which the command's change ends."""
+    mentions = [0] * len(c.nodes)
+    while command.is_alive():
+        before, mentions = mentions, [Path(node["data"], "state").read_bytes().count(b"books") for node in c.nodes]
+        if any(map(operator.lt, mentions, before)):
+            break
+        time.sleep(0.0002)
+    c.signal(ADMIN, "STOP")
+
+
+with Cluster(4, "512m", flags=("--rebuild-after", "1h")) as c:
+    must("the drain", c.call(0, "PUT", f"/_nodes/n{ADMIN}/_drain"))
+    c.create("books", 1, {"n": "long"}, replicas=1)
     c.green()
-    # No node can take the holder's replicas, so it only gives up its leads.
-    c.call(0, "PUT", f"/_nodes/n{HOLDER}/_drain")
+    c.load("books", 5000, lambda i: {"n": i})
+    holder, lost_node = (int(row["node"][1:]) for row in c.call(0, "GET", "/_cat/shards?format=json")[1])
+    c.stop(lost_node)
+    while "0: no leader" not in problems(c, holder):
+        time.sleep(0.2)
+    command = spawn(lambda: say("the late command:", brief(c.call(ADMIN, "POST", ACCEPT, timeout=300))))
+    # It waits 63 s for the lost node's lease.
+    pause_once_thawed(c, command)
+    time.sleep(3)
+    if "frozen" in (seen := problems(c, holder)) or "0: no leader" not in seen:
+        end(f"could not stage: the pause missed the command: {seen}", 2)
+    c.start(lost_node)
+    must("the second command", c.call(holder, "POST", ACCEPT, timeout=150))
+    must("more replicas", c.call(holder, "PUT", "/books/_settings", {"number_of_replicas": 2}))
+    c.green(holder)
+    # No node can take the holder's replica, so it only gives up its lead.
+    must("the holder's drain", c.call(holder, "PUT", f"/_nodes/n{holder}/_drain"))
     writers = [spawn(write, c, writer) for writer in range(6)]
-    deadline = time.time() + 13
-    while int(c.call(0, "GET", "/_cat/nodes?format=json")[1][HOLDER]["leads"]) and time.time() < deadline: time.sleep(.2)
-    say("waking it. Leads:", [node["leads"] for node in c.call(0, "GET", "/_cat/nodes?format=json")[1]])
+    deadline = time.time() + 60
+    while int(c.call(0, "GET", "/_cat/nodes?format=json")[1][holder]["leads"]) or not acknowledged:
+        if time.time() > deadline:
+            end("could not stage: no other node leads and takes writes", 2)
+        time.sleep(0.2)
     c.signal(ADMIN, "CONT")
     time.sleep(10)
-    writing = False
-    for writer in writers: writer.join()
-    say("health:", c.call(0, "GET", "/_cluster/health?wait_for_status=green&timeout=30s")[1]["problems"])
-    say("SQL:", brief(c.sql(0, "SELECT count(*) FROM books", freshness="latest")))
-    say("count:", brief(c.call(0, "GET", "/books/_count")), "acknowledged:", 5000 + len(acknowledged))
-    status, reply = c.call(0, "POST", "/books/_bulk", "".join(f'{{"create":{{"_id":"{i}"}}}}\n{{}}\n' for i in acknowledged))
-    lost = [item["create"]["_id"] for item in reply["items"] if item["create"]["status"] == 201]
-if lost:
-    print(f"BUG: {len(lost)} of {len(acknowledged)} acknowledged writes are lost, such as {lost[0]}"); sys.exit(1)
-print("ok")
+    command.join()
+    done.set()
+    for writer in writers:
+        writer.join()
+    c.green()
+    ids = [*map(str, range(5000)), *acknowledged]
+    items = c.call(0, "POST", "/books/_bulk", "".join(f'{{"create":{{"_id":"{i}"}}}}\n{{}}\n' for i in ids))[1]["items"]
+    lost = [item["create"]["_id"] for item in items if item["create"]["status"] != 409]
+end(*((f"BUG: {len(lost)} of {len(ids)} acknowledged writes are lost, such as {lost[0]}", 1) if lost else ("ok", 0)))
