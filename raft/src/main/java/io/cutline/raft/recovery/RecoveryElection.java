@@ -215,8 +215,9 @@ public final class RecoveryElection {
                 .filter(node -> !incumbents.displace(node, reports.get(node).nonce()))
                 .toList();
         // A leader may have taken office since its report, and its first entries made this log seem better than its
-        // own.
+        // own. And an override may have forced other voters since the round began.
         return log.leader().isEmpty()
+                && log.voters().equals(voters)
                 && electors.stream().noneMatch(node -> voters.isQuorum(backers(reports.get(node), electors, reports)))
                 && reports.values().stream().noneMatch(RecoveryGate.Report::leading)
                 && best(voters, reports).equals(transport.self());
