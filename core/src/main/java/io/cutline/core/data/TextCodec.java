@@ -3,6 +3,7 @@ package io.cutline.core.data;
 import io.cutline.core.wire.BitPacking;
 import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireOut;
+import java.util.Objects;
 
 /**
  * A vector of text on the wire. Coded text of few values goes as those values and packed codes.
@@ -48,6 +49,9 @@ final class TextCodec {
         }
         int[] codes = new int[size];
         BitPacking.read(in, codes, 0, size);
+        for (int code : codes) {
+            Objects.checkIndex(code - TextDictionary.NONE, used.size() + 1);
+        }
         return new ObjectVector(new CodedText(used, codes));
     }
 

@@ -15,6 +15,7 @@ import io.cutline.core.wire.WireOut;
 import io.cutline.plan.physical.BuildKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -54,10 +55,18 @@ public final class JoinTable extends InMemoryTable {
             int[] first = BitPacking.readInts(in);
             int[] chained = BitPacking.readInts(in);
             int[] successors = BitPacking.readInts(in);
+            // Rows without columns take no bytes, but each is in a chain, having no key that could keep it out.
+            long leftOut = (long) read.rows().rows() - first.length - chained.length;
+            if (leftOut < 0 || (leftOut > 0 && read.rows().columns().isEmpty())) {
+                throw new IllegalArgumentException("a table's chains do not fit its rows");
+            }
             int[] next = new int[read.rows().rows()];
             Arrays.fill(next, -1);
             for (int i = 0; i < chained.length; i++) {
-                next[chained[i]] = successors[i];
+                if (i > 0 && chained[i] <= chained[i - 1]) {
+                    throw new IllegalArgumentException("a table's chained rows do not rise");
+                }
+                next[chained[i]] = Objects.checkIndex(successors[i], next.length);
             }
             return new JoinTable(new Chains(read.rows(), read.keys(), first, next));
         }
