@@ -50,12 +50,13 @@ with Cluster(4, "512m", flags=("--rebuild-after", "1h")) as c:
     command = spawn(lambda: say("the late command:", brief(c.call(ADMIN, "POST", ACCEPT, timeout=300))))
     # It waits 63 s for the lost node's lease.
     pause_once_thawed(c, command)
-    time.sleep(3)
+    starting = spawn(c.start, lost_node)
+    time.sleep(0.5)
     if "frozen" in (seen := problems(c, holder)) or "0: no leader" not in seen:
         end(f"could not stage: the pause missed the command: {seen}", 2)
-    c.start(lost_node)
     must("the second command", c.call(holder, "POST", ACCEPT, timeout=150))
     must("more replicas", c.call(holder, "PUT", "/books/_settings", {"number_of_replicas": 2}))
+    starting.join()
     c.green(holder)
     # No node can take the holder's replica, so it only gives up its lead.
     must("the holder's drain", c.call(holder, "PUT", f"/_nodes/n{holder}/_drain"))
