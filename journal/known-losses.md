@@ -27,6 +27,10 @@ Reading for holes found three.
 **What failed.** That election made `repro/accept_data_loss_in_a_move_stops_group.py` end red in one run of two. The script repeats the override without a pause. The other run's log showed it taking an only voter between two terms for a
 group without a leader. By reading, that drops a newcomer, which the voter then adds all the same; the red run's logs were not kept. The override now waits for an only voter that is about to lead, and for a new voter that is about to be intact (`SurveyTest`).
 
+**A survivor that stayed red.** One run of `repro/late_accept_data_loss_drops_writes.py` ended with the forced survivor waiting for its peers for good, though the command had answered 200. The voter that was given up had just returned, as a newcomer.
+By reading, a roll call among the old voters was under way during the force. It then claimed, and its own promise ended its trust, while Ratis elected it alone, so no further roll was called. A round no longer claims once the voters have changed.
+`OvertakenCanvassTest` shows that claim. That the run met this race is an inference, since the next run, on the same build, went well.
+
 ## Learners
 
 We meant a learner to supply the writes by itself. Sending its snapshot to the voters before they elect does not work: a learner that has restarted has applied only its checkpoint. And no quorum waits for a learner, so nothing
