@@ -79,7 +79,9 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
 
     /** Clients leave out invisible characters, so some other must be there. */
     private static boolean hasValidLength(String password) {
-        return password.length() >= MIN_PASSWORD_LENGTH && password.length() <= MAX_PASSWORD_LENGTH && !password.codePoints().allMatch(Tables::mapToNothing);
+        return password.length() >= MIN_PASSWORD_LENGTH
+                && password.length() <= MAX_PASSWORD_LENGTH
+                && !password.codePoints().allMatch(Tables::mapToNothing);
     }
 
     private static Verifier derive(String password, byte[] salt, int iterations) {

@@ -39,7 +39,8 @@ class TargetsTest {
     @ParameterizedTest
     @CsvSource({"logs-1, false", "logs-1, true", "logs-*, false"})
     void aNodeThatHasNotHeardOfTheOnlyIndexFindsIt(String names, boolean mayBeMissing) {
-        Targets found = Targets.in(new Lagging(), state -> new Targets(names, mayBeMissing, Caller.UNRESTRICTED, state));
+        Targets found =
+                Targets.in(new Lagging(), state -> new Targets(names, mayBeMissing, Caller.UNRESTRICTED, state));
         assertThat(found.indices()).containsExactly(NEW);
     }
 }

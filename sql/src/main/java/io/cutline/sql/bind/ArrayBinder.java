@@ -102,6 +102,7 @@ final class ArrayBinder {
     private static boolean isSpelledOut(Term names) {
         return names instanceof Term.Text
                 || (names instanceof Term.Array array
-                        && array.items().stream().allMatch(item -> item instanceof Term.Text || item instanceof Term.Null));
+                        && array.items().stream()
+                                .allMatch(item -> item instanceof Term.Text || item instanceof Term.Null));
     }
 }

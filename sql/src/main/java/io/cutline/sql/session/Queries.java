@@ -120,7 +120,8 @@ final class Queries implements QueryResult.Owner {
         watch.onClose(_ -> release.run());
         ClockCheck clock =
                 new ClockCheck(host.cuts(), query.planned().compiled().needsLease(), watch);
-        Snapshot snapshot = transaction.isYetToHoldCut() ? vouchedSnapshot(query, clock, watch) : snapshot(query, watch);
+        Snapshot snapshot =
+                transaction.isYetToHoldCut() ? vouchedSnapshot(query, clock, watch) : snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
         if (compiled.mode() == Statement.Mode.EXPLAIN) {
             try (snapshot) {
