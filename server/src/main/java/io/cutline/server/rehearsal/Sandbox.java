@@ -74,8 +74,8 @@ final class Sandbox implements Catalog, Cuts, AutoCloseable {
         engine = new QueryEngine(host, EngineSettings.fromSystem(), pool, cpu, new SimpleMeterRegistry());
         sql = new SqlService(this, this, engine, transport, timers, InstantSource.system());
         store.numberings()
-                .proposeThrough((index, shard, entry) -> CompletableFuture.runAsync(
-                        () -> apply(indices.get(index), shard, List.of(entry)), timers::execute));
+                .proposeThrough((index, shard, entry) ->
+                        CompletableFuture.runAsync(() -> apply(indices.get(index), shard, List.of(entry)), timers));
     }
 
     void create(String name, Mapping mapping) throws IOException {
