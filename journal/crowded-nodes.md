@@ -1,6 +1,6 @@
 # Why crowded nodes fell behind
 
-*This was done in 2b570f3. Its flags for the collector are not in the product. See [the merge](merging-the-engine.md).*
+*This was done in 2b570f3. Its flags for the collector were left out of [the merge](merging-the-engine.md), and [came back](first-joins.md#the-second-attempt) for heaps of 2 to 4 GB.*
 
 ## The problem
 

@@ -98,3 +98,24 @@ The aim became open ports within 10 s, and a p99 of 500 ms in the 10 s after. We
 A node that has run before now starts with neither flag, which spares it up to 5 s of initialising classes. After a first load they still pay: 2,789, 2,271 and 1,282 ms with them, and 3,729, 2,681 and 2,523 without.
 
 The replay's time counts from when the saved join indices are back. e9ef3c1b also cut it to 4 s while no other node takes clients. That was taken out untimed, since the table shows what a short replay costs.
+
+## Opening by state, and not by the clock
+
+Twenty seconds were too long for `standard`, and too short at the real size, where a returning node's own clients had [a p99 of 2 s](an-eighth-with-replicas.md#still-open).
+
+- **The replay ends after 200 answers within 100 ms,** once the replicas are open and their saved join indices are back. A late answer takes eight off the count. Workloads with no such quick queries end by count or by time, as before.
+  We did not compare each query with its time before the restart, which would have had to be stored and varies with the load.
+- **A node whose large shards are still warming waits for them,** and replays again, since its twins did the scans of the first replay. It waits only if a seed has opened its own ports. After a restart of all nodes, writers would otherwise be kept out for minutes.
+- **Such a node's coordinator planned from its own cold shards,** building their columns to do so, and selected its numbers there. Both go to a twin while `Readiness.isWarming`, which also covers numberings that are being read back. We found this by reading, and have not run it at the real size.
+
+| restart of all nodes, one run each | ports open after, s | replayed | first 10 s: p50, p99 in ms |
+| --- | ---: | ---: | --- |
+| [one node of four cores](first-joins.md#the-second-attempt), with the flags of 10d010e9 | 16 | 410 | 68, 401 |
+| with three compiler threads and the other new flags | 11 | 241 | 30, 252 |
+| two nodes on six cores | 11 | 396 | 17, 80 |
+| the reference set-up, on a host that withheld a fifth to a third as much CPU as it gave | 28; 25 | 29; 94 | **4,399, 7,727; 5,069, 10,018** |
+
+The last row is of two runs, with 3 and 12 compiler threads, and the second refused 1,283 joins. Those replays used all their 20 s, as they would have before, and it was not enough. We did not find out whether the host was the only reason.
+
+**Nothing could be deleted.** Without the replay a restart has a p99 of seconds. Without `ColdStart` a starved first load and the backlog of an outage are refused, which `NoCollapseTest` shows.
+`ShadowTraffic` is what keeps other coordinators' scans from a node that returns without a replay, as after a pause. It has only its simulated tests, and was not timed.
