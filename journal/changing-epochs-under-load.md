@@ -33,12 +33,28 @@ Three smaller changes came with it, and **were not timed apart.** With all four,
    An index is therefore also saved 30 s after more than a quarter of its slabs have changed their epoch.
 2. The compilers took over a third of the CPU in the first ten seconds of load. That is [the known cost of a cold node](bugs/44-cold-nodes.md).
 
+| restart of both nodes, then load at once | saved index | joins a second | what happened |
+| --- | --- | --- | --- |
+| untrained | current | 100 | p99 under 300 ms after 10 s |
+| untrained | old | 100 | 1,002 refused |
+| trained, twice | old | 75 | p99 under 300 ms after 10 s |
+| untrained | old | 100 | none refused, and slow for 30 s |
+| untrained, with the fix | current | 100 | **a median of over 2 s for all 40 s,** and 30 bulks refused. It drew ten exports where four are usual, and all six cores were busy |
+| the same again, for a profile | current | 100 | p99 under 300 ms after 10 s |
+
+So the fix removes the first cause, and cold nodes near their capacity are still overloaded by the second. The earlier runs were not repeated on their own builds or cores, so that they had these causes is inferred.
+
+A burst of 300,000 supplier changes, and then 130 joins and 15,000 writes a second at once, had 454 joins refused before this entry's changes, and 139 and none in two runs after.
+
 Saving at a clean stop instead would not help after a crash, and on a full disk a save that is cut short has already deleted the files that it replaces.
 
 ## The first joins
 
 They used to go by text until the origin had its numbers, which on the eighth filled five heaps. From 16 million rows, an origin has them wait for its first epoch, for two minutes at most, and begins that at the oldest cut that waits.
 Without that last step a join beside writes would wait, and then find its cut too old. A worker of 48 million rows has joins wait from the third that asks, where it let them through for two seconds.
+
+With both thresholds lowered to fit 9 million orders on three replicas, none of the first joins beside writes was declined. The heap was not measured at the real size. `latest` and `buyer` still go by text until some other join has asked for the index.
+On that cluster all 3,116 answers were right across a wave, a pause and a kill, with the largest buyers divided.
 
 ## Wrong guess
 

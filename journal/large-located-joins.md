@@ -36,7 +36,8 @@ Not built: decoding only the start of a block of keywords, for about 4%, and a s
 `explosion` chooses two million suppliers, of which a quarter have orders, and read all their names. From 20,000 members, a join that reads their keys first asks the workers for a bitmap of those that have rows.
 On two nodes that took the export from 1,463 ms and 3.9 CPU-s to **558 ms and 1.8,** with the same rows. The question took 5 ms for each 280,000 members, which is about what it wastes where all have rows.
 
-The eighth's export gave 0.64 million rows a second. On `slice`, `psql` gets 2.4 million, and the harness's client got 0.8 beside other joins, so some of that gap may be the client's. One thread encodes the rows. **The aim of 3 million is not met,** and neither is `explosion`'s first run in 1 s: on six cores it took 11 s, untrained.
+The eighth's export gave 0.64 million rows a second. On `slice`, `psql` got 3.3 million and the harness's client 1.8 in one sitting, so some of that gap is the client's. `psql` had got 2.4 before these changes, in another sitting, which we do not count as a gain. One thread encodes the rows.
+**The aim of 3 million at the real size has not been shown,** and `explosion`'s first run in 1 s is missed: on six cores it took 11 s, untrained.
 
 ## Also found by following the mix to sixteen sets
 
