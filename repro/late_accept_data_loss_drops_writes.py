@@ -11,14 +11,14 @@ from pathlib import Path
 from lib import Cluster, brief, say, spawn
 from verdict import end, must
 
-ADMIN, ACCEPT = 3, "/books/_accept_data_loss"
+ADMIN, ACCEPT = 4, "/books/_accept_data_loss"
 acknowledged: list[str] = []
 done = threading.Event()
 
 
-def write(c: Cluster, writer: int) -> None:
+def write(c: Cluster, node: int, writer: int) -> None:
     for i in itertools.takewhile(lambda _: not done.is_set(), itertools.count()):
-        status, reply = c.bulk(writer % 3, "books", [(f"{writer}-{i}-{k}", {"n": k}) for k in range(20)], timeout=5)
+        status, reply = c.bulk(node, "books", [(f"{writer}-{i}-{k}", {"n": k}) for k in range(20)], timeout=5)
         if status == 200:
             acknowledged.extend(item["index"]["_id"] for item in reply["items"] if item["index"]["status"] == 201)
 
@@ -38,7 +38,7 @@ def pause_once_thawed(c: Cluster, command: threading.Thread) -> None:
     c.signal(ADMIN, "STOP")
 
 
-with Cluster(4, "512m", flags=("--rebuild-after", "1h")) as c:
+with Cluster(5, "400m", flags=("--rebuild-after", "20s")) as c:
     must("the drain", c.call(0, "PUT", f"/_nodes/n{ADMIN}/_drain"))
     c.create("books", 1, {"n": "long"}, replicas=1)
     c.green()
@@ -50,19 +50,17 @@ with Cluster(4, "512m", flags=("--rebuild-after", "1h")) as c:
     command = spawn(lambda: say("the late command:", brief(c.call(ADMIN, "POST", ACCEPT, timeout=300))))
     # It waits 63 s for the lost node's lease.
     pause_once_thawed(c, command)
-    starting = spawn(c.start, lost_node)
     time.sleep(0.5)
     if "frozen" in (seen := problems(c, holder)) or "0: no leader" not in seen:
         end(f"could not stage: the pause missed the command: {seen}", 2)
     must("the second command", c.call(holder, "POST", ACCEPT, timeout=150))
     must("more replicas", c.call(holder, "PUT", "/books/_settings", {"number_of_replicas": 2}))
-    starting.join()
     c.green(holder)
     # No node can take the holder's replica, so it only gives up its lead.
     must("the holder's drain", c.call(holder, "PUT", f"/_nodes/n{holder}/_drain"))
-    writers = [spawn(write, c, writer) for writer in range(6)]
+    writers = [spawn(write, c, n % ADMIN, n) for n in range(2 * ADMIN) if n % ADMIN != lost_node]
     deadline = time.time() + 60
-    while int(c.call(0, "GET", "/_cat/nodes?format=json")[1][holder]["leads"]) or not acknowledged:
+    while int(c.call(holder, "GET", "/_cat/nodes?format=json")[1][holder]["leads"]) or not acknowledged:
         if time.time() > deadline:
             end("could not stage: no other node leads and takes writes", 2)
         time.sleep(0.2)
@@ -72,8 +70,10 @@ with Cluster(4, "512m", flags=("--rebuild-after", "1h")) as c:
     done.set()
     for writer in writers:
         writer.join()
-    c.green()
+    c.green(holder)
     ids = [*map(str, range(5000)), *acknowledged]
-    items = c.call(0, "POST", "/books/_bulk", "".join(f'{{"create":{{"_id":"{i}"}}}}\n{{}}\n' for i in ids))[1]["items"]
+    items = c.call(holder, "POST", "/books/_bulk", "".join(f'{{"create":{{"_id":"{i}"}}}}\n{{}}\n' for i in ids))[1][
+        "items"
+    ]
     lost = [item["create"]["_id"] for item in items if item["create"]["status"] != 409]
 end(*((f"BUG: {len(lost)} of {len(ids)} acknowledged writes are lost, such as {lost[0]}", 1) if lost else ("ok", 0)))
