@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * any may ask it for the leader and the pace.
  *
  * <p>Every node polls the same few. So in a crowd, a voter's silence must never make a node call it more often, or a moment's overload
- * would last for ever. See journal/thousand-nodes-forming.md.
+ * would last for ever. See journal/1000-nodes.md.
  */
 final class LeaderSearch {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);

@@ -1,5 +1,6 @@
 package io.cutline.exec.exchange;
 
+import java.util.stream.IntStream;
 import io.cutline.net.state.GroupInfo;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,8 +16,12 @@ import java.util.TreeMap;
  *
  * @param places of each group in that order, by its first shard
  * @param nodes how many hold a replica
+ * @param basis the groups as they were when that order was found
  */
-record Chain(List<GroupInfo> groups, Map<Integer, Integer> places, int nodes) {
+record Chain(List<GroupInfo> groups, Map<Integer, Integer> places, int nodes, List<GroupInfo> basis) {
+    /** An order is kept until more than one group in so many has moved. */
+    private static final int STALE_AT_ONE_IN = 8;
+
     /** Where there are few nodes, a task has many groups and is long. So they are not counted as fewer sets than this. */
     private static final int FEWEST_SETS = 64;
 
@@ -41,7 +46,22 @@ record Chain(List<GroupInfo> groups, Map<Integer, Integer> places, int nodes) {
             placed.set(group);
             group = closest(groups.get(group), groupsByNode, placed);
         }
-        return new Chain(groups, places, groupsByNode.size());
+        return new Chain(groups, places, groupsByNode.size(), groups);
+    }
+
+    /**
+     * For the same groups, in the same order if few have moved. A move joins two sets, which would shift every range between them. That gives
+     * hundreds of small nodes new peers, and some their first work as relays.
+     */
+    Chain followedBy(List<GroupInfo> now) {
+        Chain fresh = of(now);
+        if (now.size() != basis.size()) {
+            return fresh;
+        }
+        long moved = IntStream.range(0, now.size())
+                .filter(at -> !basis.get(at).readers().containsAll(now.get(at).readers()))
+                .count();
+        return moved * STALE_AT_ONE_IN > now.size() ? fresh : new Chain(now, places, fresh.nodes, basis);
     }
 
     /** Of those not yet placed, the group that shares most nodes with this one, or else the first. */

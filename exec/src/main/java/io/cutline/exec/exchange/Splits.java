@@ -138,11 +138,13 @@ final class Splits {
     }
 
     private Chain chain(IndexInfo index) {
-        return chains.asMap()
-                .compute(
-                        index.uuid(),
-                        (_, known) -> known != null && known.groups().equals(index.groups())
-                                ? known
-                                : Chain.of(index.groups()));
+        return chains.asMap().compute(index.uuid(), (_, known) -> {
+            if (known != null && known.groups().equals(index.groups())) {
+                return known;
+            }
+            return known != null && Timings.of(catalog.state()).areSparing()
+                    ? known.followedBy(index.groups())
+                    : Chain.of(index.groups());
+        });
     }
 }
