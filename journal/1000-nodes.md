@@ -44,3 +44,27 @@ Alone that took 270 ms. With 131 suppliers it joined on the workers, and took 40
 ## What was mended afterwards
 
 None of this has run on 1,000 machines, since the budget that was left went to [the whole](the-whole.md).
+
+**The simulation now runs discovery** (`StandIn discover_within=10`), charges for connections and for calls that time out, and gives the voters 2.5 ms a call, or 5.5 while cold. That is dearer than the real leader's 62% suggests.
+At ef32c997 it fails as the machines did. These are single runs of 999 cold nodes that start within 10 s. Each row has the changes above it, so their gains are not apart.
+
+| | voters, ms a call | all had joined after | the metadata's term by then |
+| --- | --- | --- | --- |
+| as on the machines | 0.75 | never: 18 in three minutes, beside up to 6,000 pings a second | |
+| silent seeds make a newcomer wait longer, for answers and for its next turn. Their count of newcomers also paces its polls | 0.75 | 31 s | 2 |
+| data nodes rest between polls, never stop taking turns, and ping a silent voter only if it has just answered another | 2.5 | 997 after 111 s | 13 |
+| a crowd's leader may lag by a second, and coordinators poll it at most once a second | 2.5 | 94 s | 5 |
+| 125 turns a second, and not 200 | 2.5 | 106 s | 5 |
+
+In the last run the 552 groups had cuts 56 s later, under the same leader. With 200 turns a second that leader had no idle time, and lost its lead while they opened. After a power cut all had their leases again in 105 s, since each recalls from its disk how many they are.
+`CrowdTest` has 200 nodes, which at these prices never formed before either.
+
+The third row's terms were our own doing. The leader had a queue, so its followers found it lagging and took its lead, and with it the queue. A replica's check against the ledger was also sent again every half second for as long as it had no answer, and now backs off.
+
+**The price,** among more than 100 small nodes: one that takes no queries hears of a change up to 8 s late, so adding an index or a field takes that long. Among 1,000 it is listed as down after 17 s, and not 9. In any cluster, a node with an empty folder whose seeds have all been silent may notice their return 40 s late.
+
+**Not done.** Longer election timeouts for the metadata would spend promise 6's five seconds, and would not have lessened the load. A slow voter is still 86% busy as leader, so voters of several cores remain the better choice. Each starting node also asks every seed for its recent queries, once, which is not simulated.
+
+**The worst seconds after the ten deaths came with a move.** The median of the light joins was 64 ms before the deaths, 70 to 82 after them, and 129 in the three seconds in which the first victim's two groups began to be rebuilt elsewhere.
+Relays' ranges are stretches of a `Chain` of groups, and a move links two sets in it. In `ChainTest`, one dead node's replicas shift over a third of all groups, which gives relays new peers and makes new relays.
+Small nodes now keep the order until an eighth of the groups have moved. That this caused the spike is an inference, and it does not explain the rise before it.

@@ -56,4 +56,21 @@ Now a replica that has a leader by the end of its canvass does not claim. Then 4
 | 20% of the assembler's packets lost | `lossy_node_stalls_cuts.py` had cuts of at most 1.7 s in seven spells, on four cores. [Its bug](bugs/42-lossy-node.md) needs cores far shorter, so it stays listed |
 | a pause on [an eighth of the real size](../results/an-eighth.txt) | the requests of 20 s were those sent to the paused node, in a pause of 20 s. The bulks that were planned in the 10 s after it woke had a p99 of 102 ms |
 
-In that last run a *kill* still held bulks for 1.7 s, as a pause does. Our guess is that Linux frees a process's memory before it closes its sockets, so that a node of 30 GB is silent for as long as an election takes. It was not tested.
+In that last run a *kill* still held bulks for 1.7 s, as a pause does. Our guess is that Linux frees a process's memory before it closes its sockets, so that a node of 30 GB is silent for as long as an election takes. [The next section](#silent-leaders) tests that.
+
+## Silent leaders
+
+At real size a pause held bulks for up to 2.7 s, though the election timeout is 1 to 1.4. Ratis sleeps for a whole timeout, and only then asks whether the leader has been silent for that long. So it notices after 1 to 2.8 s, and a bulk waits for the unluckiest group.
+Our models of Raft stand after 1 to 1.4 s, and never showed it.
+
+Followers now use `Takeover` once the leader has sent no append and answered no call for 1 s. Each must find that for itself, over three of its own checks, so that one which was itself paused blames nobody. No message changed.
+We did not go below 1 s. That is the soonest that an election could come before, and a shorter wait would cost leads to collections that cost none today.
+A write that waited also looked for a later leader only every 200 ms, or 500 among small nodes. It now goes as soon as any poll has found one.
+
+**A dying process is silent first.** One with 4 GB in small pages closed its socket 649 ms after SIGKILL, and one with 4 GB in huge pages after 29 ms. That was one try each, on a busy machine. A node's heap and large slabs ask for huge pages, but its mapped segments do not.
+So a real-size kill costs about what a pause does. Only a second process that held a connection for the node could tell the two apart, and we did not build one.
+
+**Two heirs.** On six starved nodes, one follower of the dead assembler named an heir, and three others then named another. The metadata had a leader after 3.7 s. A candidate raises its term only some time after it has begun to stand, and until then it answered that it could not be the heir.
+It now refuses the motion, which ends the attempt.
+
+**The twins' load** is as it was. A set's data lies on three nodes, so the two that are left each scan half as much again. Spreading that needs groups that overlap, and [then](sixteen-sets.md#choosing-replicas) two nodes walk the same slabs in every healthy join.
