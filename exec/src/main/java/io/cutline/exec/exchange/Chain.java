@@ -1,6 +1,5 @@
 package io.cutline.exec.exchange;
 
-import java.util.stream.IntStream;
 import io.cutline.net.state.GroupInfo;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * An index's groups in an order in which neighbours share nodes, so that few nodes cover any stretch of it. By number,

@@ -9,6 +9,7 @@ import io.cutline.tools.client.Router;
 import io.cutline.tools.util.Threads;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +27,10 @@ import java.util.stream.IntStream;
  */
 public final class Doubts {
     private static final int READERS = 128;
+
+    /** A partition leaves tens of thousands of writes that are never applied, and their look-ups must not be a load of their own. */
+    private static final int READERS_BESIDE_LOAD = 16;
+
     private static final int NOT_FOUND = 404;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -46,23 +51,27 @@ public final class Doubts {
         open.add(write);
     }
 
-    /** Call it often, from one thread. A round that a fault cut short stays due, or faults that recur could stop every round. */
+    /** Looks up the deletes, whose numbers are forgotten after ten minutes. Call it often, from one thread. A round that a fault cut short stays due, or faults that recur could stop every round. */
     void lookUpIfDue(long nowNanos) {
-        if (nowNanos - dueNanos >= 0 && lookUp()) {
+        if (nowNanos - dueNanos >= 0
+                && lookUp(open.stream().filter(Write::isDelete).toList(), READERS_BESIDE_LOAD)) {
             dueNanos = nowNanos + LOOK_UP_EVERY.toNanos();
         }
     }
 
     /**
-     * Looks each write up once, and notes those that were applied. Must be called every few minutes, since a delete's
-     * number is forgotten after ten.
+     * Looks each write up once, and notes those that were applied.
      *
      * @return whether every look-up was answered
      */
     public boolean lookUp() {
-        Queue<Write> pending = new ConcurrentLinkedQueue<>(open);
+        return lookUp(open, READERS);
+    }
+
+    private boolean lookUp(Collection<Write> writes, int readers) {
+        Queue<Write> pending = new ConcurrentLinkedQueue<>(writes);
         var answered = new AtomicBoolean(true);
-        Threads.runAll(IntStream.range(0, READERS)
+        Threads.runAll(IntStream.range(0, readers)
                 .<Runnable>mapToObj(reader -> () -> {
                     for (Write write = pending.poll(); write != null && answered.get(); write = pending.poll()) {
                         if (!lookUp(write, reader)) {
