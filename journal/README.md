@@ -195,5 +195,6 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [How long the tests take](test-time.md)
 - [Modules, names, and the end of Calcite](modules-and-names.md)
 - [Merging the shelved engine](merging-the-engine.md)
+- [Every reproduction, on the finished engine](every-reproduction.md)
 - [The refused work](refused-work.md)
 - [What the fixes cost](what-the-fixes-cost.md)

@@ -148,3 +148,18 @@ The aim was to be within a tenth of 2b570f3. Three alternating runs each, with s
 | the load, in s | 41, 44, 41 | 50, 48, 51 | +22% |
 
 The slower load has not been profiled.
+
+### After the join index
+
+`explosion` was timed again in the same way, with the command above and seed 80801. **It is further from the aim than before.** Twelve of each run's 34 answers were checked, and were right. The host withheld 27 CPU-seconds from the first run of 2b570f3.
+
+| | 2b570f3 | 27c0d9a1 | median |
+| --- | --- | --- | --- |
+| the nodes' cores | 6.6, 6.2, 5.8 | 7.6, 8.6, 8.2 | +33% |
+| aggregates, p50 in ms | 108, 121, 105 | 66, 61, 94 | -39% |
+| the slowest of 19, in ms | 475, 539, 397 | 3,374, 5,834, 5,827 | 12 times |
+| exports, p50 in ms | 1,225, 1,236, 969 | 2,143, 3,321, 2,787 | +127% |
+| bulks, p99 in ms | 192, 263, 142 | 199, 417, 370 | +93% |
+| the load, in s | 50, 41, 41 | 40, 40, 39 | -3% |
+
+These runs were not profiled. They cover the 40 s after a load, in which join indices are probably being built. Exports were changed afterwards, in ca6aa490, which this does not time.
