@@ -2,6 +2,7 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.LongVector;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Vector;
 import io.cutline.exec.Engine;
 import io.cutline.exec.operator.BuildSide;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 
 /** Chooses which of the key sets that a scan is offered are sent, and whether exactly or as a filter. */
@@ -33,13 +35,20 @@ final class DynamicFilterChoice {
 
     private static final double NEARLY_ALL = 0.8;
 
+    private static final int MEASURED_ROWS = 128;
+
+    /** For a number, or for the length of a text. */
+    private static final int BYTES_PER_VALUE = 3;
+
     private final Pipeline.Scan scan;
     private final KeySet.Receivers receivers;
+    private final IntFunction<BuildSide> tables;
     private final Engine.DynamicFilterMode travel;
     private final ToDoubleFunction<ScanSpec> matches;
     private final ToDoubleFunction<Column> distinct;
     private final Map<KeyFilter, Vector> offered = new LinkedHashMap<>();
     private final Map<KeyFilter, BloomFilter> built = new HashMap<>();
+    private final Map<KeyFilter, Double> sampled = new HashMap<>();
 
     /**
      * @param matches estimates a scan's rows from a sample
@@ -54,6 +63,7 @@ final class DynamicFilterChoice {
             ToDoubleFunction<Column> distinct) {
         this.scan = scan;
         this.receivers = receivers;
+        this.tables = tables;
         this.travel = travel;
         this.matches = matches;
         this.distinct = distinct;
@@ -75,9 +85,11 @@ final class DynamicFilterChoice {
      * Of the exact lists only the shortest may exceed the cap, since batching two would take a scan for each pair of batches.
      *
      * @param joinedOnWorkers the tables that workers would join if they were sent
+     * @param canGroupFirst whether they could aggregate by such a table's key if it were not
      * @param mostBytes of any one list
      */
-    SentKeys choose(Set<Integer> joinedOnWorkers, int cap, long mostBytes, boolean mayBatch) {
+    SentKeys choose(
+            Set<Integer> joinedOnWorkers, IntPredicate canGroupFirst, int cap, long mostBytes, boolean mayBatch) {
         for (KeyFilter key : shortestFirst()) {
             if (offered.size() > 1 && travel == Engine.DynamicFilterMode.AUTO && namesNearlyAll(key)) {
                 offered.remove(key);
@@ -88,12 +100,16 @@ final class DynamicFilterChoice {
                 .filter(key -> isIdle(key, cap, joinedOnWorkers.contains(key.table())))
                 .forEach(offered::remove);
         Set<Integer> unsent = new HashSet<>();
+        SentKeys sent = new SentKeys(new ArrayList<>(), new ArrayList<>(), unsent, new HashSet<>());
         for (KeyFilter key : offered.keySet()) {
-            if (!unsent.contains(key.table()) && prefersFilter(key, joinedOnWorkers.contains(key.table()))) {
+            boolean joined = joinedOnWorkers.contains(key.table());
+            if (!unsent.contains(key.table()) && prefersFilter(key, joined, canGroupFirst)) {
                 unsent.add(key.table());
+                if (joined && canGroupFirst.test(key.table()) && rowsPassing(key) > rowsLikeGroups(key)) {
+                    sent.groupedFirst().add(key.table());
+                }
             }
         }
-        SentKeys sent = new SentKeys(new ArrayList<>(), new ArrayList<>(), unsent);
         boolean batched = !mayBatch;
         for (KeyFilter key : shortestFirst()) {
             Vector values = offered.get(key);
@@ -139,18 +155,39 @@ final class DynamicFilterChoice {
                 && rowsPassing(key) > NEARLY_ALL * matches.applyAsDouble(scan.spec());
     }
 
-    private boolean prefersFilter(KeyFilter key, boolean joinedOnWorkers) {
+    private boolean prefersFilter(KeyFilter key, boolean joinedOnWorkers, IntPredicate canGroupFirst) {
         if (travel != Engine.DynamicFilterMode.AUTO) {
             return travel == Engine.DynamicFilterMode.FILTER;
         }
-        double affordableRows =
-                listOf(key).rowsToBreakEven(scan.spec().columns().get(key.column()), receivers);
-        return affordableRows > 0 && (!joinedOnWorkers || rowsPassing(key) < affordableRows);
+        double affordableRows = listOf(key)
+                .plus(joinedOnWorkers ? bytesBeside(key) : 0)
+                .rowsToBreakEven(scan.spec().columns().get(key.column()), receivers);
+        return affordableRows > 0
+                && (!joinedOnWorkers
+                        || rowsPassing(key) < affordableRows
+                        || (rowsLikeGroups(key) < affordableRows && canGroupFirst.test(key.table())));
+    }
+
+    private double rowsLikeGroups(KeyFilter key) {
+        return receivers.rowsLikeGroups(offered.get(key).size());
+    }
+
+    /** About what the other columns of the key's table take when they are sent. */
+    private long bytesBeside(KeyFilter key) {
+        long bytes = 0;
+        for (Vector column : ((JoinTable) tables.apply(key.table())).columnsBeside(key.key())) {
+            int stride = Math.max(1, column.size() / MEASURED_ROWS);
+            for (int row = 0; row < column.size(); row += stride) {
+                bytes += stride * (BYTES_PER_VALUE + ObjectVector.widthOf(column.get(row)) / Character.BYTES);
+            }
+        }
+        return bytes;
     }
 
     private double rowsPassing(KeyFilter key) {
         var bloomPredicate = new ScanSpec.BloomPredicate(key.column(), filterOf(key));
-        return matches.applyAsDouble(scan.spec().withBloomPredicates(List.of(bloomPredicate)));
+        return sampled.computeIfAbsent(
+                key, _ -> matches.applyAsDouble(scan.spec().withBloomPredicates(List.of(bloomPredicate))));
     }
 
     private KeySet.Listed listOf(KeyFilter key) {

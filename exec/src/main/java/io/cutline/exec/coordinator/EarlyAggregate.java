@@ -59,7 +59,8 @@ public final class EarlyAggregate {
         return rewrite(
                 steps,
                 context,
-                early -> early.groupsByKeyOf(physicalPlan.tables().get(early.probe.table()))
+                early -> early.buckets.isPresent()
+                        || early.groupsByKeyOf(physicalPlan.tables().get(early.probe.table()))
                         || early.pays(context.tables().apply(early.probe.table()), sendable));
     }
 
@@ -73,8 +74,14 @@ public final class EarlyAggregate {
         return rewrite(
                 steps,
                 context,
-                early -> groupedFirst.test(early.probe.table())
+                early -> early.buckets.isPresent()
+                        || groupedFirst.test(early.probe.table())
                         || early.pays(context.tables().apply(early.probe.table()), sendable));
+    }
+
+    /** The same for a join to one of these tables, if that leaves at most one group for each of its keys. */
+    static List<Step> byKeyOf(IntPredicate tables, List<Step> steps, Context context) {
+        return rewrite(steps, context, early -> tables.test(early.probe.table()) && early.groupsOnlyByKey());
     }
 
     private static List<Step> rewrite(List<Step> steps, Context context, Predicate<EarlyAggregate> pays) {
@@ -90,7 +97,7 @@ public final class EarlyAggregate {
                         values,
                         aggregate,
                         BoundBuckets.of(probe, context));
-                if (early.isPossible() && (early.buckets.isPresent() || pays.test(early))) {
+                if (early.isPossible() && pays.test(early)) {
                     return Stream.of(steps.subList(0, at), early.steps(), steps.subList(last + 1, steps.size()))
                             .flatMap(List::stream)
                             .toList();
@@ -107,6 +114,10 @@ public final class EarlyAggregate {
                 && !probe.keepsUnmatchedInput()
                 && groups().anyMatch(
                                 new Ref(tableStart + table.keys().getFirst().column(), Type.TEXT)::equals);
+    }
+
+    private boolean groupsOnlyByKey() {
+        return buckets.isEmpty() && groupedColumns().size() == 1;
     }
 
     private boolean pays(BuildSide table, Predicate<BuildSide> sendable) {
@@ -129,6 +140,7 @@ public final class EarlyAggregate {
 
     private boolean isPossible() {
         return probe.pairs()
+                && !aggregate.phase().takesStates()
                 && (buckets.isPresent()
                         || (!probe.keys().isEmpty() && probe.residual().equals(Expr.TRUE)))
                 && groups().allMatch(group ->
@@ -149,13 +161,18 @@ public final class EarlyAggregate {
                 && (probe.tracksTable() ? value instanceof Ref : !Exprs.canFail(value));
     }
 
-    private List<Step> steps() {
-        List<Integer> keys = IntStream.concat(
+    /** The join's columns by which its input is grouped. */
+    private List<Integer> groupedColumns() {
+        return IntStream.concat(
                         probe.keys().stream().mapToInt(key -> key + inputStart()),
                         groups().flatMapToInt(EarlyAggregate::columnsOf).filter(this::isInput))
                 .distinct()
                 .boxed()
                 .toList();
+    }
+
+    private List<Step> steps() {
+        List<Integer> keys = groupedColumns();
         List<Expr> inputs = new ArrayList<>();
         keys.forEach(key -> inputs.add(new Ref(key - inputStart(), probe.types().get(key - inputStart()))));
         buckets.ifPresent(some -> inputs.add(some.bucket()));

@@ -197,8 +197,10 @@ final class Explanation {
     private String expectedTravel(Pipeline pipeline, Pipeline.Scan scan, StageSplit split, KeyFilter key, int cap) {
         double keys = physicalPlan.tables().get(key.table()).expectedRows();
         Column column = scan.spec().columns().get(key.column());
-        double rows =
-                KeySet.Listed.of(key, column.type(), (long) keys).rowsToBreakEven(column, scans.receiversOf(scan));
+        boolean joinedOnWorkers = split.joinedOnWorkers().contains(key.table());
+        var sent = joinedOnWorkers ? physicalPlan.tables().get(key.table()).types() : List.of(column.type());
+        double rows = new KeySet.Listed(key, (long) keys, KeySet.Listed.bytesOf(sent, (long) keys))
+                .rowsToBreakEven(column, scans.receiversOf(scan));
         String exact = format("in exact batches of at most %,d", cap);
         String filter = "in a filter, rechecked at the join";
         String way = switch (query.dynamicFilterMode()) {
@@ -215,7 +217,7 @@ final class Explanation {
                 if (rows <= 0) {
                     yield exact;
                 }
-                yield split.joinedOnWorkers().contains(key.table())
+                yield joinedOnWorkers
                         ? format("%s if over %,.0f rows match, and otherwise %s", exact, rows, filter)
                         : filter;
             }

@@ -17,6 +17,7 @@ import io.cutline.exec.task.Fragment;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.LateKey;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.ShardCursor;
@@ -43,9 +44,6 @@ final class ScanRun {
 
     /** To fetch a row and join it here takes about as long as to send a table that takes so many bytes in memory. */
     private static final int BYTES_PER_FETCHED_ROW = 24;
-
-    /** Relays make the further copies of a table, side by side. */
-    private static final int MOST_COPIES_FELT = 16;
 
     /** So that a short row or group for each key of one batch of a Bloom filter fits in a page. */
     private static final int RESULT_BYTES_PER_FILTER_BYTE = 6;
@@ -78,7 +76,11 @@ final class ScanRun {
     /** As {@link Scans#run}. */
     void run(List<ScanSpec.BloomPredicate> bloomPredicates, Sink out) {
         SentKeys keys = chooseKeys();
-        StageSplit split = split(keys.unsent());
+        StageSplit split = split(
+                keys.groupedFirst().isEmpty()
+                        ? steps
+                        : EarlyAggregate.byKeyOf(keys.groupedFirst()::contains, steps, context),
+                keys.unsent());
         Optional<KeyFilter> late = reader.numbered().isPresent() ? Optional.empty() : lateKey(keys.lists());
         StageSplit running = late.map(key -> LateKey.rewrite(
                         split,
@@ -144,7 +146,8 @@ final class ScanRun {
                                 .distinct())
                         .orElse(Double.POSITIVE_INFINITY));
         SentKeys keys = choice.choose(
-                split(Set.of()).joinedOnWorkers(),
+                split(steps, Set.of()).joinedOnWorkers(),
+                this::canGroupFirst,
                 scans.maxTerms(scan),
                 mostBytesSent,
                 reader.numbered().isEmpty());
@@ -159,9 +162,15 @@ final class ScanRun {
         return keys;
     }
 
-    private StageSplit split(Set<Integer> unsent) {
-        StageSplit split = StageSplit.of(steps, table -> isSendable(table) && !unsent.contains(table), this::hasHotKey);
-        return scans.isLowOnMemory() ? split.withTextMadeOnCoordinator(steps) : split;
+    private boolean canGroupFirst(int table) {
+        return reader.numbered().isEmpty()
+                && !EarlyAggregate.byKeyOf(other -> other == table, steps, context)
+                        .equals(steps);
+    }
+
+    private StageSplit split(List<Step> all, Set<Integer> unsent) {
+        StageSplit split = StageSplit.of(all, table -> isSendable(table) && !unsent.contains(table), this::hasHotKey);
+        return scans.isLowOnMemory() ? split.withTextMadeOnCoordinator(all) : split;
     }
 
     private boolean isSendable(int number) {
@@ -184,7 +193,8 @@ final class ScanRun {
         double share = scan.extent().orElse(null) instanceof Pipeline.Shards(int from, int to)
                 ? (double) (to - from) / index.settings().shards()
                 : 1;
-        double copies = Math.min(MOST_COPIES_FELT, share * index.groups().size());
+        double copies =
+                Math.min(KeySet.Receivers.MOST_FELT, share * index.groups().size());
         return steps.stream()
                 .noneMatch(step -> step instanceof Step.Probe probe
                         && probe.table() == number

@@ -12,8 +12,13 @@ import java.util.stream.Stream;
  * The keys that go with one scan. A join above checks whatever is left out, and whatever a filter lets through.
  *
  * @param unsent tables that stay on the coordinator, which is the point of sending a filter of them
+ * @param groupedFirst those of them by whose key the workers are to aggregate, since many rows have each
  */
-record SentKeys(List<KeySet> sets, List<ScanSpec.BloomPredicate> bloomPredicates, Set<Integer> unsent) {
+record SentKeys(
+        List<KeySet> sets,
+        List<ScanSpec.BloomPredicate> bloomPredicates,
+        Set<Integer> unsent,
+        Set<Integer> groupedFirst) {
     void addFilter(KeyFilter key, long size, BloomFilter bits) {
         sets.add(new KeySet.Hashed(key.table(), size, bits.sizeInBytes()));
         bloomPredicates.add(new ScanSpec.BloomPredicate(key.column(), bits));

@@ -230,6 +230,14 @@ public final class JoinTable extends InMemoryTable {
         return rows().gather(rows, keys.rows());
     }
 
+    /** All but one key column. */
+    public List<Vector> columnsBeside(int key) {
+        return IntStream.range(0, width())
+                .filter(column -> column != chains.keys().get(key))
+                .mapToObj(rows()::column)
+                .toList();
+    }
+
     public boolean hasSingleKey() {
         return chains.keys().size() == 1;
     }

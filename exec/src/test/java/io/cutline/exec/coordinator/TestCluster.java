@@ -50,6 +50,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -88,12 +89,33 @@ public class TestCluster implements AutoCloseable {
         this(folder, settings, projections, joinIndices, UnaryOperator.identity());
     }
 
+    /** With other nodes than the usual four. */
+    TestCluster(Path folder, EngineSettings settings, List<String> names) {
+        this(
+                folder,
+                settings,
+                ProjectionMode.inForce(),
+                (_, store) -> store.joinIndices(),
+                UnaryOperator.identity(),
+                names);
+    }
+
     TestCluster(
             Path folder,
             EngineSettings settings,
             ProjectionMode projections,
             BiFunction<String, ShardStore, JoinIndices> joinIndices,
             UnaryOperator<Numberings> numberings) {
+        this(folder, settings, projections, joinIndices, numberings, NODES);
+    }
+
+    private TestCluster(
+            Path folder,
+            EngineSettings settings,
+            ProjectionMode projections,
+            BiFunction<String, ShardStore, JoinIndices> joinIndices,
+            UnaryOperator<Numberings> numberings,
+            List<String> names) {
         this.folder = folder;
         Catalog catalog = new Catalog() {
             @Override
@@ -106,7 +128,7 @@ public class TestCluster implements AutoCloseable {
                 return CompletableFuture.completedFuture(state());
             }
         };
-        for (String name : NODES) {
+        for (String name : names) {
             LuceneShardStore store =
                     new LuceneShardStore(projections, MemoryPool.of(NodeSettings.inForce()), System::nanoTime);
             store.numberings().proposeThrough(this::renumber);
@@ -150,10 +172,15 @@ public class TestCluster implements AutoCloseable {
 
     /** Makes an index with two shards in each of its groups. */
     public void create(String name, Mapping mapping, int groupCount, int maxTerms) throws IOException {
+        create(name, mapping, groupCount, maxTerms, group -> List.of(NODES.get(group % 3), NODES.get((group + 1) % 3)));
+    }
+
+    void create(String name, Mapping mapping, int groupCount, int maxTerms, IntFunction<List<String>> membersOf)
+            throws IOException {
         UUID uuid = UUID.randomUUID();
         List<GroupInfo> groups = new ArrayList<>();
         for (int group = 0; group < groupCount; group++) {
-            List<String> members = List.of(NODES.get(group % 3), NODES.get((group + 1) % 3));
+            List<String> members = membersOf.apply(group);
             groups.add(new GroupInfo(UUID.randomUUID(), 2 * group, 2, members, members));
         }
         var settings = new IndexSettings(2 * groupCount, 1, maxTerms);
@@ -208,7 +235,7 @@ public class TestCluster implements AutoCloseable {
                 .orElseThrow()
                 .mapping();
         try {
-            for (String node : NODES) {
+            for (String node : nodes.keySet()) {
                 Shard replica = shards.get(new Place(node, index, shard));
                 if (replica != null) {
                     replica.apply(stamp, mapping, List.of(entry));

@@ -18,6 +18,7 @@ public final class TestNetwork {
     private final Map<String, Map<String, Transport.Handler<?, ?>>> handlers = new ConcurrentHashMap<>();
     private final Set<String> dead = ConcurrentHashMap.newKeySet();
     private final Set<String> silent = ConcurrentHashMap.newKeySet();
+    private final Map<String, Long> replyBytes = new ConcurrentHashMap<>();
     private volatile BiPredicate<String, Object> losesReply = (_, _) -> false;
     private volatile Predicate<Object> swallows = _ -> false;
     private volatile BiPredicate<String, Object> stalls = (_, _) -> false;
@@ -26,6 +27,11 @@ public final class TestNetwork {
     /** The test is shown each request, with the node that it goes to. */
     public void watchRequests(BiConsumer<String, Object> test) {
         watcher = test;
+    }
+
+    /** Of all the replies that this node has had from others. */
+    long bytesReceivedBy(String node) {
+        return replyBytes.getOrDefault(node, 0L);
     }
 
     public void kill(String node) {
@@ -87,7 +93,12 @@ public final class TestNetwork {
             if (losesReply.test(to, value) || dead.contains(to)) {
                 throw new NoReply(to, "connection reset");
             }
-            return local ? value : replica(rpc.reply(), value);
+            if (local) {
+                return value;
+            }
+            byte[] bytes = rpc.reply().encode(value);
+            replyBytes.merge(from, (long) bytes.length, Long::sum);
+            return rpc.reply().decode(bytes);
         });
         reply.whenComplete((_, _) -> handled.cancel(false));
         return reply;

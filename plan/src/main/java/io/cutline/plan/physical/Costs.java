@@ -78,6 +78,11 @@ final class Costs {
         return PER_BYTE * (double) bytes * Math.max(0, workers - FITTED_WORKERS);
     }
 
+    /** Of calling each of the others too, in one more stage. */
+    static double ofFurtherCalls(int workers) {
+        return PER_STAGE / FITTED_WORKERS * Math.max(0, workers - FITTED_WORKERS);
+    }
+
     private Costs() {}
 
     static double ofCandidates(double rows) {

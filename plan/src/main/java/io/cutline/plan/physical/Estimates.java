@@ -95,6 +95,17 @@ final class Estimates {
         return Optional.ofNullable(scans.get(scan));
     }
 
+    /** One output of a scan. It keeps the scan's count. */
+    Plan.Scan narrowed(Plan.Scan scan, int output) {
+        var narrow = new Plan.Scan(
+                scan.index(),
+                scan.columns(),
+                scan.filter(),
+                List.of(scan.output().get(output)));
+        known(scan).ifPresent(size -> scans.put(narrow, size));
+        return narrow;
+    }
+
     /** Takes the shared plans of a {@link Plan.With}, in order. */
     void addShared(Plan plan) {
         shared.add(plan);

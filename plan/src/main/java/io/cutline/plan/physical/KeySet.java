@@ -2,6 +2,7 @@ package io.cutline.plan.physical;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -17,7 +18,7 @@ public sealed interface KeySet {
     /** About what one worker is sent. */
     long bytes();
 
-    /** In nanoseconds of CPU, on all nodes together. */
+    /** In nanoseconds of CPU, on all nodes together. Lists and filters count only the workers that are {@linkplain Receivers#felt felt}. */
     double cost(Receivers scan);
 
     /** For EXPLAIN. */
@@ -25,6 +26,22 @@ public sealed interface KeySet {
 
     /** The index that the keys go to. */
     record Receivers(double documents, int workers) {
+        /** Relays serve any further workers side by side, so a query waits for about this many copies of what it sends. */
+        public static final int MOST_FELT = 16;
+
+        /**
+         * As many of them as weigh against the rows that one thread of the coordinator would take instead. See
+         * {@code journal/many-small-workers.md}.
+         */
+        Receivers felt() {
+            return workers <= MOST_FELT ? this : new Receivers(documents * MOST_FELT / workers, MOST_FELT);
+        }
+
+        /** How many returned rows cost as much as a group for each of these keys from each of them. A group is merged, and then joined. */
+        public double rowsLikeGroups(long keys) {
+            return 2.0 * (double) keys * felt().workers;
+        }
+
         /**
          * Whether they should have a join index for an origin of this size. Each must learn all its keys, and again with each epoch.
          * Many workers that each have fewer rows than that are repaid only by a large origin, whose keys would be far dearer to send.
@@ -43,8 +60,20 @@ public sealed interface KeySet {
         private static final int BYTES_PER_NUMBER = 3;
 
         public static Listed of(KeyFilter filter, Type type, long size) {
-            return new Listed(
-                    filter, size, size * (type.storage() == Type.Storage.LONG ? BYTES_PER_NUMBER : BYTES_PER_TEXT));
+            return new Listed(filter, size, bytesOf(List.of(type), size));
+        }
+
+        /** A guess at what so many rows take when they are sent. */
+        public static long bytesOf(List<Type> types, long rows) {
+            return rows
+                    * types.stream()
+                            .mapToLong(type -> type.storage() == Type.Storage.LONG ? BYTES_PER_NUMBER : BYTES_PER_TEXT)
+                            .sum();
+        }
+
+        /** With the rest of their table, which workers need in order to join. */
+        public Listed plus(long moreBytes) {
+            return new Listed(filter, size, bytes + moreBytes);
         }
 
         @Override
@@ -54,7 +83,7 @@ public sealed interface KeySet {
 
         @Override
         public double cost(Receivers scan) {
-            return Costs.PER_TABLE_ROW * (double) size + Costs.ofFurtherCopies(bytes, scan.workers);
+            return Costs.PER_TABLE_ROW * (double) size + Costs.ofFurtherCopies(bytes, scan.felt().workers);
         }
 
         /**
@@ -84,16 +113,17 @@ public sealed interface KeySet {
 
         @Override
         public double cost(Receivers scan) {
+            Receivers felt = scan.felt();
             return Costs.FILTER_FIXED
                     + Costs.FILTER_PER_KEY * (double) size
-                    + Costs.FILTER_PER_DOCUMENT * scan.documents
-                    + Costs.FILTER_PER_WORKER * scan.workers
-                    + Costs.ofFurtherCopies(bytes, scan.workers);
+                    + Costs.FILTER_PER_DOCUMENT * felt.documents
+                    + Costs.FILTER_PER_WORKER * felt.workers
+                    + Costs.ofFurtherCopies(bytes, felt.workers);
         }
 
         /** For a filter that is made from hashes alone, and that only a few rows are tested against. */
         double costAsSketch(Receivers scan) {
-            return Costs.PER_SKETCHED_KEY * (double) size + Costs.ofFurtherCopies(bytes, scan.workers);
+            return Costs.PER_SKETCHED_KEY * (double) size + Costs.ofFurtherCopies(bytes, scan.felt().workers);
         }
 
         @Override

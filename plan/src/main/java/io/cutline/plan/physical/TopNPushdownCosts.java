@@ -15,12 +15,13 @@ final class TopNPushdownCosts {
     /** A scan that gives every value with which {@code output} of the sorted scan can be joined, and perhaps others. */
     record Keys(int output, Plan.Scan scan, double rows, double possible, boolean numbered) {}
 
-    private record Priced(TopNPushdown.Try attempt, double cost) {}
+    /** @param reach how many rows of the sorted scan its candidates are drawn from */
+    private record Priced(TopNPushdown.Try attempt, double cost, double reach) {}
 
     private final long wanted;
     private final List<Keys> keys = new ArrayList<>();
     private final double sortedRows;
-    private final int shards;
+    private final double shards;
     private final KeySet.Receivers receivers;
 
     /** The share of the sorted scan's rows that survive the joins. */
@@ -32,16 +33,16 @@ final class TopNPushdownCosts {
     TopNPushdownCosts(Plan input, Lineage lineage, long wanted, Estimates estimates) {
         this.wanted = wanted;
         Estimate sorted = estimates.of(lineage.scan(), List.of());
-        shards = sorted.shards();
         receivers = new KeySet.Receivers(
                 sorted.documents(), estimates.counts().workers(lineage.scan().index()));
+        shards = (double) sorted.shards() * receivers.felt().workers() / receivers.workers();
 
         sortedRows = Math.max(1, sorted.rows());
         surviving = Math.min(1, estimates.of(input, List.of()).rows() / sortedRows);
         for (Lineage.Partner partner : lineage.partners()) {
-            wholeCost += Costs.PER_TABLE_ROW
-                    * Math.min(
-                            sortedRows, estimates.of(partner.plan(), List.of()).rows());
+            double rows =
+                    Math.min(sortedRows, estimates.of(partner.plan(), List.of()).rows());
+            int earlier = keys.size();
             partner.required()
                     .forEach((output, column) -> Lineage.of(partner.plan(), column)
                             .ifPresent(source -> {
@@ -50,22 +51,29 @@ final class TopNPushdownCosts {
                                 if (size.rows() < Math.min(possible / 2, MOST_SKETCHED_KEYS)) {
                                     keys.add(new Keys(
                                             output,
-                                            only(source, column),
+                                            estimates.narrowed(
+                                                    source.scan(),
+                                                    source.columns().get(column)),
                                             size.rows(),
                                             possible,
                                             estimates.counts().mayNumber() && receivers.suit(size.documents())));
                                 }
                             }));
+            wholeCost += Costs.PER_TABLE_ROW * rows;
+            if (keys.stream().skip(earlier).anyMatch(some -> !some.numbered())) {
+                wholeCost += ofMeeting(partner.plan(), (long) rows);
+            }
         }
     }
 
-    private static Plan.Scan only(Lineage source, int column) {
-        Plan.Scan scan = source.scan();
-        return new Plan.Scan(
-                scan.index(),
-                scan.columns(),
-                scan.filter(),
-                List.of(scan.output().get(source.columns().get(column))));
+    /** Without numbers, either the table goes to every worker, or a filter does and all the rows that pass it come back. */
+    private double ofMeeting(Plan table, long rows) {
+        return Math.min(
+                Costs.ofFurtherCopies(
+                        KeySet.Listed.bytesOf(table.types(), rows),
+                        receivers.felt().workers()),
+                KeySet.Hashed.of(NumberedSide.NO_TABLE, rows).cost(receivers)
+                        + Costs.PER_RETURNED_ROW * surviving * sortedRows);
     }
 
     /** Those that are worth a sketch. */
@@ -87,7 +95,13 @@ final class TopNPushdownCosts {
         all.sort(Comparator.comparingDouble(Priced::cost));
         List<TopNPushdown.Try> tries = new ArrayList<>();
         double spent = 0;
+        double reach = 0;
         for (Priced next : all) {
+            // Such a try is of use only in the place of one by numbers that was declined.
+            if (!next.attempt().bloomFiltered() && next.reach() <= reach && !isNumbered()) {
+                continue;
+            }
+            reach = Math.max(reach, next.reach());
             spent += next.cost();
             if (spent < wholeCost) {
                 tries.add(next.attempt());
@@ -101,9 +115,13 @@ final class TopNPushdownCosts {
         return price(true, 1).attempt();
     }
 
+    private boolean isNumbered() {
+        return keys.stream().allMatch(Keys::numbered);
+    }
+
     private Priced price(boolean bloomFiltered, int growth) {
         double passing = 1;
-        boolean numbered = keys.stream().allMatch(Keys::numbered);
+        boolean numbered = isNumbered();
         double cost = bloomFiltered && numbered ? 0 : Costs.PER_SHARD * shards;
         for (Keys some : bloomFiltered ? keys : List.<Keys>of()) {
             passing *= some.rows() / some.possible();
@@ -111,7 +129,8 @@ final class TopNPushdownCosts {
                     + (numbered
                             ? KeySet.Numbered.of((long) some.rows()).cost(receivers)
                             : KeySet.Hashed.of(NumberedSide.NO_TABLE, (long) some.rows())
-                                    .costAsSketch(receivers));
+                                            .costAsSketch(receivers)
+                                    + Costs.ofFurtherCalls(receivers.felt().workers()));
         }
         // The less of the selecting that sketches do, the more depends on estimates and on an even spread of keys.
         double share = Math.min(1, surviving / passing);
@@ -125,6 +144,7 @@ final class TopNPushdownCosts {
         boolean useful = rows <= Math.min(MOST_ROWS, sortedRows * passing);
         return new Priced(
                 new TopNPushdown.Try(Math.clamp((long) rows, 1, MOST_ROWS), bloomFiltered),
-                useful ? cost : Double.POSITIVE_INFINITY);
+                useful ? cost : Double.POSITIVE_INFINITY,
+                rows / passing);
     }
 }

@@ -25,6 +25,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -195,5 +196,26 @@ class RealSizePlansTest {
         counts.passing.put("suppliers", 0.03);
         PhysicalPlan plan = counts.plan(compile("SELECT count(*)" + JOIN + "WHERE" + CHOSEN));
         assertThat(NumberedJoin.of(plan, plan.answer(), counts).isPresent()).isEqualTo(sets == 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16, 1, 0.001, true", "85, 0.001, 0.02, false", "240, 0.001, 0.02, false", "240, 0.001, 0.06, false"})
+    void candidatesAreSiftedByNumbersOnlyWhereJoinsGoByThem(int sets, double scale, double share, boolean byNumbers) {
+        Coordinator counts = new Coordinator(0);
+        counts.scale = scale;
+        counts.sets = sets;
+        counts.passing.put("suppliers", share);
+        PhysicalPlan plan = counts.plan(compile("SELECT o._id, s.name" + JOIN + "WHERE" + CHOSEN
+                + "ORDER BY o.created_at DESC, o._id, s._id LIMIT 100"));
+
+        assertThat(plan.answer().source()).isInstanceOfSatisfying(TopNPushdown.class, top -> {
+            var sorted =
+                    (Pipeline.Scan) plan.tables().get(top.table()).pipeline().source();
+            assertThat(top.tries().getFirst().bloomFiltered()).isTrue();
+            assertThat(top.tries().getFirst().rows()).isLessThan(1000);
+            assertThat(NumberedJoin.sifting(sorted, top.sketches(), List.of(), counts)
+                            .isPresent())
+                    .isEqualTo(byNumbers);
+        });
     }
 }
