@@ -59,3 +59,18 @@ building columns before any query had asked. Some 50 were in threads that had en
 The profile is flat. At 10,000 writes a second: entries, their syncs and messages 35%, applying 17%, flushes and merges 15%, the compiler 10%, cuts and health 8%, the collector 5%.
 An entry brings each of 160 shards about one write, so applying is a chain of cache misses, and finding the id is a third of it.
 An entry still wakes a dozen threads, most of them Ratis's. The ten seconds without a flush took 1.8 cores, so the aim needs a Raft core without threads, and not more trimming.
+
+## Measured again
+
+Three untrained nodes on 18 cores took **2.38, 2.18 and 2.32 cores** at cf0c4b70, against 2.55, 2.30 and 2.40 at 10d010e9, in turns. That difference is within the noise, and the aim is still missed.
+Each run timed 50 s, from 20 s after the load, so it has few tombstones and less than a cycle of merges. No query checked it. The middle 30 s took 1.6 to 1.9 cores, and the first and last ten 2.7 to 3.4.
+So even free flushes and merges would only just meet the aim. [Loading meets its own](quicker-loading.md#less-work-in-a-flush).
+
+On saturated cores a node spent 19% on flushes and commits, 13% on merges, 16% on applying, 15% on the compiler, 13% on the collector and 18% on Raft and its messages. No method had over 2.5%.
+These were tried on the store alone, once each, and dropped. Each is a change of a few lines.
+
+| | gain | why not |
+| --- | --- | --- |
+| flush the largest memtables first, from a fill of 0.45 for twice the average | 9% fewer flushes in a model of 500 shards | That is about 1% of a node. We had expected a third, but the present rule staggers shards by itself. |
+| rewrite a small segment alone only if that frees a tenth of its shard | 106 rewrites against 114, and no time | Young segments are merged before their garbage is due. |
+| merge six segments at the least, not four | merges take 8.4 CPU-µs a write, against 11.9 | A shard has 4.0 segments, not 3.1, which every scan without a projection pays for. Queries were not timed. It is the first thing to try where only writes matter. |

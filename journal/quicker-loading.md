@@ -26,3 +26,28 @@ It keeps every use of a word, so a memtable with a wide document still goes the 
 
 An update read its document twice, and reads a narrow one once: 23 µs against 40 on another day. A `GET` took 19. A third of that is waiting for memory, in some twenty blocks of a dozen columns, so the 8 of whole sources is out of reach in this layout.
 The cost of steady writes was not measured again.
+
+## Less work in a flush
+
+fc40d21f takes a sixth off a flush: 5.5 CPU-µs a document against 6.5, side by side in `StorageBenchmark` on busy cores, once. The format is the same.
+The parts are from those two runs' profiles, in CPU-µs a document.
+
+| | before | after |
+| --- | ---: | ---: |
+| plain words go to the draft as bytes, and only new ones to `Crowding` | 0.84 | 0.52 |
+| a draft's keywords are written without Lucene's map of ordinals | 0.82 | 0.58 |
+| a repeated shape is kept and looked up once, and texts skip the merge's iterators | 0.82 | 0.67 |
+
+`repro/time_loading.py`, untrained, on ten cores of a machine that ran only that and [the steady writes](cheaper-writes.md#measured-again). The builds took turns, and the host held up the very first run.
+
+| | 10d010e9 | cf0c4b70 |
+| --- | --- | --- |
+| loading 8.3 million orders, s | 74.3, 58.0, 57.4 | 56.2, 50.1, 52.4 |
+| documents a second a core | 39,600, 49,400, 49,100 | 47,300, 52,800, 50,200 |
+| killed just after that, from its start to green, s | 3.9, 6.2, 6.3 | 7.2, 3.7, 4.1 |
+| a wiped replica, from its start to green, s | 8.3, 10.5, 8.5 | 11.2, 8.8, 9.1 |
+
+One shard waits for its one flush at a time, so it loads a tenth sooner. The gain for each core is within the noise.
+
+**`GET` was left,** at 17 µs in that shard, 10 for a supplier and 1,200 by the clock when cold. We had meant to keep the blocks' heads on the heap. But a head costs three times as much as the value that is read
+next, so we take the cost to be that of first touching the page, which would only move.

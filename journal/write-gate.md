@@ -55,3 +55,27 @@ Requests and writes of up to 1 MB now have a reserve, of a quarter of their guar
 The cost is that caches and queries have up to a fifth of the pool less on a node with many busy groups and a small heap.
 
 **Left outside:** what connections have read and their threads have yet to take, which is mostly Netty's native memory and has its own limits. The charges are estimates, and the one job of each lane may overrun the pool.
+
+## Ten minutes, and what else can go
+
+Flushes had become much cheaper, so we asked again whether the gate alone would do. These are all the runs, of cf0c4b70, with three nodes and the client on three cores of a machine whose load average was 80 to 230.
+*Texts* is `long_flood.py` with 100 of 200,000 words in each document, 60,000 documents, and bulks of 100.
+
+| documents | switched off | phases, s | lasting writes a second | offered, times that | served | longest stall |
+| --- | --- | --- | ---: | ---: | ---: | ---: |
+| short | nothing | 240, **600** | 55,200 | 4.0 | 145% | 0.4 s |
+| short | the window | 70, 60 | 44,300 | 1.4 | 138% | 0.6 s |
+| short | `WritePace` | 70, 60 | 50,600 | 4.0 | 105% | 0.3 s |
+| texts | `WritePace` | 40, 45 | 7,700 | 2.1 | **32%** | **37 s**, and 600 bulks failed |
+| texts | nothing | 40, 45 | 7,300 | 4.0 | **49%** | 0.3 s |
+| texts | nothing | 140, 60 | 7,000 | 4.0 | 101% | 0.9 s |
+
+**The long flood passes, but 145% shows that the script's first phase did not find the highest rate.** The machine's speed drifts, and more clients share more entries. We did not tell those apart.
+
+**Neither throttle can go.** Without the window hardly anything was refused: all 600 clients waited, for about 5 s each by Little's law, since their bulks fit in the gate's 64 MB.
+The third row nearly had us delete `WritePace`, but it acts only where flushes fall behind, as those of texts do.
+
+**The 49% is unexplained.** Those nodes were under a minute old, with a core each. We guessed that so short a first phase had overstated the rate, but the longer one found the same rate. So cold nodes are the likelier cause, and bug 43 stays open.
+
+`WaitingRoom` and the rules that `Documents` held are now one class, `WriteDoor`, which decides as they did. What connections have read ahead is now a child of the pool, `connections`. Like `logs` it has fixed budgets in the slack,
+so that a stranger's connections shrink nobody's allowance.

@@ -1,6 +1,6 @@
 """Times the loading of one shard into one node, its replay after a crash, and the rebuilding of a wiped replica.
 
-The argument is a file of orders, as OneShardsWrites prints them (docs/storage.md).
+The argument is a file of orders, as `OneShardsWrites orders 8333333 0` prints them (docs/performance.md).
 """
 
 import itertools
