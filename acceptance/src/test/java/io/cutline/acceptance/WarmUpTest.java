@@ -49,6 +49,18 @@ class WarmUpTest {
         }
     }
 
+    @Test
+    void aUsersOwnFolderIsNotTakenForThatOfARehearsal() throws IOException {
+        try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
+            cluster.stop(0);
+            Path theirs = Files.createDirectory(Path.of(cluster.node(0).data(), "rehearsal"));
+            Path notes = Files.writeString(theirs.resolve("notes.txt"), "not the node's");
+            cluster.startNode(0);
+            cluster.stop(0);
+            assertThat(notes).exists();
+        }
+    }
+
     private static void createPets(LocalCluster cluster) {
         cluster.rest(0).put("/pets", """
                 {"settings": {"number_of_shards": 1, "number_of_replicas": 0},

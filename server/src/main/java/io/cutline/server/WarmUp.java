@@ -2,6 +2,7 @@ package io.cutline.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.cluster.ClusterNode;
+import io.cutline.cluster.disk.DataFolder;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
@@ -75,7 +76,8 @@ final class WarmUp implements AutoCloseable {
         over = true;
         save();
         thread.repeat(SAVE_EVERY, this::save);
-        new FirstLoad(cluster, file.resolveSibling("rehearsal"), thread, () -> !closed).watch();
+        Path scratch = DataFolder.trashIn(file.toAbsolutePath().getParent()).resolve("rehearsal");
+        new FirstLoad(cluster, scratch, thread, () -> !closed).watch();
     }
 
     private void warmUp(ClusterNode cluster, List<String> seeds) {

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * joins/UUID/        the join indices of an index, which are built again if they are lost
  * spill/             the temporary files of queries
  * queries            recent queries, to warm up on at the next start
- * trash/             what is being deleted
+ * trash/             what is being deleted, and the shards of a rehearsal
  * </pre>
  */
 public final class DataFolder implements RosterDisk, AutoCloseable {
@@ -127,7 +127,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
         } else if (!identity.get().node().equals(node)) {
             throw refusal("belongs to node " + identity.get().node() + ", not to " + node);
         }
-        for (Path left : children(root.resolve("trash"))) {
+        for (Path left : children(trashIn(root))) {
             IOUtils.rm(left);
         }
     }
@@ -221,6 +221,11 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
         return root.resolve("joins");
     }
 
+    /** It holds nothing of anybody else's, and is emptied at each start. */
+    public static Path trashIn(Path root) {
+        return root.resolve("trash");
+    }
+
     public Path storedState() {
         return root.resolve("state");
     }
@@ -283,7 +288,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
                 root.resolve("damaged").resolve(name),
                 root.resolve("forgotten"),
                 root.resolve("left").resolve(name),
-                root.resolve("trash"));
+                trashIn(root));
     }
 
     private static List<Path> children(Path folder) throws IOException {

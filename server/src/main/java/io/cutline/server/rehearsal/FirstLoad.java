@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,13 +32,6 @@ public record FirstLoad(ClusterNode cluster, Path folder, Scheduler thread, Bool
     private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
     public void watch() {
-        thread.execute(() -> {
-            try {
-                IOUtils.rm(folder);
-            } catch (IOException e) {
-                LOG.debug("Could not delete what a rehearsal had left", e);
-            }
-        });
         if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES
                 && cluster.cpu().cores() > 1) {
             thread.execute(this::look);
