@@ -108,3 +108,10 @@ That is arithmetic, since the run's samples are gone. With 8,000 connections, an
 
 Looking for it showed a real fault. `ColdStart` excused late queries until the queue emptied or passed 6 s of work, and clients that each wait for their answer can stay between the two for ever.
 The stand-in refused under 1% of the queries of 3,000 such clients, which at its rate means 4 s each. Excuses end after 2,000 answers or 20 s. `NoCollapseTest.freshNodesRefuseAFloodOfSuchClientsOnceTheyAreWarm` failed before, and two real nodes then had a p99 of 2.1 s under that flood.
+
+### The fault check
+
+On six busy cores, seed 302 had no violation with all of this, in one run. 10d010e9 with only the flags D and G broke promise 6 three times there.
+
+**Seed 230 still breaks promise 9.** Its flood of heavy queries met fresh nodes that served 14 a second, and 103 of 2,161 had no answer in 10 s. Its other three faults broke nothing.
+We suppose that the cause is `ColdStart`, whose least bound of 32 queries a node is over 10 s of such work. Excusing only nodes that have hardly been asked would end that, but also the excuses after a replay. That was not tried.
