@@ -35,6 +35,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [The order of joins](join-order.md)
 - [Key explosion](key-explosion.md). *Partly reversed: stored keywords now travel [as numbers](keys-as-numbers.md).*
 - [The first rows of a join](top-k.md)
+- [Where a join runs among hundreds of small workers](many-small-workers.md)
 - [Joins that do not fit](big-joins.md). *Partly reversed: its queues were mostly replaced in [scheduler](scheduler.md).*
 - [Star joins, and semi and anti joins, at real size](star-joins.md)
 - [Exports of a large join](exports.md)
