@@ -61,7 +61,7 @@ A real node's cache cannot hold all its shards' keys. With 8 MB for 2 million or
 A merge passes over its segment once more for each pin that it archives for. Splitting in two steps would cure that, and was not built.
 
 `repro/time_named_cuts.py` ran on the profile `small`, with three cold nodes on three busy cores. Medians of nine: naming 640 ms, listing 48 and deleting 190. Naming an earlier cut took 940, once.
-Its four queries took 37 to 60 ms at the named cut, and 40 to 62 at the newest. The effect of a named cut on other queries' p99 was not measured.
+Its four queries took 37 to 60 ms at the named cut, and 40 to 62 at the newest. Its effect on other queries was [timed with the snapshots](snapshots.md).
 
 ## A join key does not fit
 

@@ -45,7 +45,7 @@ Amazon's SDK without its Netty client is 11 MB, and brings only Apache's HTTP cl
 
 ## Timings
 
-[The manual](#the-runs-beside-the-benchmark) has the figures, which are of cdba7ad3. One of its three runs had a p99 of 1.5 s during a snapshot. We guessed at the shared disk, since that run's idle restore was also the slowest.
+On cdba7ad3, joins' p99 was 52, 78 and 1,542 ms during snapshots, and 54, 106 and 60 in between. So one of its three runs had a p99 of 1.5 s during a snapshot. We guessed at the shared disk, since that run's idle restore was also the slowest.
 
 Three more runs, of fd5eced9 and with other seeds, made three snapshots in a row, and timed syncs and pauses. They did not find the cause, because joins were already slow before the first snapshot began:
 
@@ -74,3 +74,17 @@ Small files are slower too: with the 552 shards of `standard` on one node of thr
 
 With no load and no limit, a node sent 245 to 260 MB/s and restored 260 to 430, and a snapshot with nothing new took 0.4 s.
 One node that shared three busy cores with SeaweedFS sent 79 to 127 MB/s to it, and restored 198 to 334. Amazon's S3 and NFS were not tried.
+
+Three runs of 9233dfbb followed, on quiet cores, with one load and a restart before each: `snapshot_timing.py DIR --warmup 60 --duration 52 --check-seconds 0`. Each phase lasted 8 to 15 s, and no join failed in them.
+
+| | MB/s for each node | joins' p99, ms |
+| --- | --- | --- |
+| in between | | 37, 70, 35 |
+| snapshot | 141, 148, 147 | 44, 95, 31 |
+| restore | 118, 118, 114 | 41, 43, 55 |
+| a named cut is kept | | 40, 51, 45 |
+| it is read | | 49, 49, 47 |
+
+The load ended 1 and 3 s before the last two runs' reads did. The 1.5 s did not return, and its cause is still unknown. In the first run the joins took 40 s to settle, which suggests that the old warm-up of 45 s was too short.
+Each restore had one to three seconds with 9 to 21 requests over 250 ms, counting bulks. We did not look into that.
+One untrained node that shared three cores with its client, at a tenth of the load, had 20 ms in between, 39 in a snapshot, 43 beside a named cut and 163 while that was read. A heavy query at the newest cut slowed it about as much in a second run.
