@@ -17,3 +17,16 @@ The checker looks up writes of unknown outcome every three minutes, since a dele
 
 **What is not shown.** The run was not repeated, so there is **no half hour that the checker has passed.** The other "wrong" answers were not replayed again. The writes in doubt and their look-ups were not logged,
 so that the 740 were among them is an inference, and tombstones that went early would have looked the same.
+
+## Before the second try
+
+- **The script judged too little.** Failed queries, stalls and old cuts were only in the report, and no total was held against the last writes. It now judges those too.
+- **The loops passed over every version ever written,** six times the live ones by the end. They now answer 10,000 answers at a time, over a copy of the versions that those can see.
+  On a sixth of the data and writes, on four cores, 10,000 took 2.1 s with the copy, against 12.5 scaled from 2,000. The replay also gets the nodes' cores.
+- **Rounds of look-ups were a load of their own:** 128 readers asked about every write in doubt, and left the nodes 130 more threads. Only deletes are forgotten, so 16 readers now ask about those. All are still looked up at the end.
+
+Three rehearsals ran `small` on six nodes that shared four cores, with 2,000 writes a second. Every answer of each was replayed and right.
+The first, of 300 s beside a compiler, was starved: 234 joins were refused, and a kill stalled writes for 11 s. It showed [two heirs](../dead-leaders.md#silent-leaders).
+The others had 480 s, 20 joins a second in place of 30, and only the JVM's quick compiler. In the second a paused node woke early and shut down, in the second in which the shell that had started the run ended, so we take it for a signal from outside.
+The third had the same seed. No query or bulk to a sound node failed, the slowest such bulk took 1,046 ms, and the oldest cut was 1,751. **Its disk was not level:** 361 MB in the second quarter and 513 in the last.
+Logs were 402 MB of it, and none was beyond its bound. At a tenth of the rate they were still filling their spare files, and no tombstone was old enough to go.
