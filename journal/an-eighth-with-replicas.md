@@ -42,7 +42,7 @@ What does one stream between two machines carry? Six data nodes and a client ans
 
 ## The second run: what happened
 
-It took 94 core-hours and six builds. [Capacity](../docs/capacity.md) has the last one's figures, and [these](../results/an-eighth-mended.txt) are the raw lines. The builds carried several changes each, so their gains are not apart here.
+It took 94 core-hours and six builds. The last one's figures are [below](#the-second-run-its-figures), and [these](../results/an-eighth-mended.txt) are the raw lines. The builds carried several changes each, so their gains are not apart here.
 [The scan](join-index-scan.md), [fitting a node](fitting-a-node.md) and [sixteen sets](sixteen-sets.md) tell each one.
 
 | what we saw | cause | mended by |
@@ -72,3 +72,36 @@ We did not go on to the whole. The eighth went well only at its end, and there i
 
 - That the stalls came from the wave of renumbering. It was nearly over, and in the last run a whole wave passed without one.
 - That some call of a join was not hedged, since a kill was followed by a p99 of 1.3 s. The samples put that stall 14 s after the kill.
+
+## The second run: its figures
+
+500 million orders, all 60 million suppliers and 20 million buyers, with three replicas, on six virtual machines of 8 cores and 32 GB. The nodes had default settings, and the indices 12, 6 and 4 groups.
+Each node had 30 shards of orders and a third of the joins, as one of 48 would. But the six also had all the suppliers and all the writes, which 48 would share. On the other hand a join asked two sets of replicas and not sixteen, and `buyer` returned an eighth of its rows.
+
+Every figure is from [one run](../results/an-eighth-mended.txt) of [the script](../docs/benchmark.md#full-size), after an hour's worth of supplier changes. Such machines differ in speed by up to a factor of two.
+1,000 of the 89,418 answers were checked against plain loops, and all were right. Of those, 497 came within 600 ms of the pause, the kill or the restart.
+
+This is the mix without `export`, beside 20,000 writes a second, over 900 connections. No join failed or was refused. The rows for faults leave out the 136 joins that were in the victim's own hands.
+
+| joins a second | for | meanwhile | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 100 | 190 s | all suppliers are renumbered | 45 | 213 |
+| 200 | 30 s | | 35 | 93 |
+| 300 | 30 s, and later 59 | | 39 and 46 | **135 and 193** |
+| 300 | 32 s | a node is paused for 15 s | 44 | 229 |
+| 300 | 32 s | a node is killed | 67 | **441** |
+| 300 | 32 s | it starts again | 54 | 2,052, or 190 without its own clients |
+
+The nodes kept 20 of their 48 cores busy at 200 joins a second, and 25 at 300. Bulks had a p99 of 100 to 128 ms at that rate, 2.1 s around the pause and 1.2 s around the kill.
+One `export` of 15 million rows took 24 s alone. Renumbering at 300 joins a second, higher rates and a rebuild have not been run.
+
+### Time, memory and disk
+
+| on a node with 290 million documents | measured |
+| --- | --- |
+| loading | 15.5 minutes |
+| from the first join until the join index serves | 4 minutes. Joins wait meanwhile, or take minutes |
+| disk | 12.5 GiB as loaded, 20.5 with the numberings and the saved join index, and 21.7 at most, of 23.7 |
+| the join index | 6.3 GB off the heap, and 4.1 on it |
+| cached columns off the heap | 2.7 GB |
+| the process | up to 28.5 GiB resident, mapped files included |
