@@ -36,7 +36,7 @@ Killing 16 of the 48 was not part of the aim. The other 32 then carried the equi
 
 Each was seen in this run only, and has no test.
 
-- Health was red in one sample of 59, while groups moved to the empty machine. Joins had a p99 of 1.4 s in those seconds, which were also the client's first. None failed.
+- Health was red in one sample of 58, while groups moved to the empty machine. Joins had a p99 of 1.4 s in those seconds, which were also the client's first. None failed.
 - Two nodes that took a group had no room to add it to their join index, because cached columns held 2.7 GB. `_cat/projections` still named that problem after the group had left again.
 - A `spend` at a named cut goes by text keys, and had not ended after 40 s. Meanwhile 14 nodes logged full collections.
 - The client took 13 to 16 s to connect in the last four runs, and 2 in the first.
