@@ -3,6 +3,46 @@
 The ids are those of [the list](../repro/promises.md). It had 69 promises at f5f98ea, and a second reading of the same documents added Q14 to Q16, M6, O19 to O21 and S8.
 The known issues that are named here are those of ba9da66c. The scripts are in `repro/`.
 
+## The check of 43bb442f
+
+**No run found a lost write, a wrong answer or a torn cut. Three broke a promise about time, and none of those is mended.** The build was trained. Each run had cores of its own, its clients included, while the test suite ran on the other half of the machine. No seed was run twice on it.
+All had `-Dcutline.cores=2`, or 1 among 18, and all but 12104 and 43 had `-XX:TieredStopAtLevel=1`. All but 43 had `--beside features,kept`, whose new clients name cuts and read through views. Faults lasted 8 s, or 10 in 12104 and 12105.
+*Forced* is `cutline.projections` and `cutline.key_numbers` both `on`. *Churned* is `random` and `on`, with `cutline.task_rows=10`.
+
+| seed | nodes, cores | arguments of `promise_check.py` | writes, answers | result |
+| --- | --- | --- | --- | --- |
+| 12103 | 3, 5 | churned; `--faults kill@leader,stutter:1200@leader,partition@assembler,power-all,old-disk,corrupt,sigterm@assembler,stale-wiped-down,pause-all,power-all-old,full-disk,crash-loop@assembler --load .12`, and `tools` | 39,043, 4,768 | ok. The judge caught all 28 ways of doctoring this record |
+| 12104 | 3, 7 | `--faults heavy-query,stalled-clients,query-flood,write-flood,mixed-flood,single-flood,power-all --load .1` | 64,153, 8,947 | ok, but barely: the floods of bulks were served at 71 and 72% of capacity, of the 70 required. That of single writes overloaded nothing |
+| 43 | 3, 6 | as at f5f98ea | 11,779, 1,685 | **P6**: 52 of 452 joins were refused, or had no answer in 10 s |
+| 12105 | 5, 7 | `key_numbers=off`, `tree_above=1`, `fan_out=2`; `--faults stutter:800@leader,stutter:1100@assembler,stutter:1500@leader,flap:1100@leader,deaf@leader,mute@assembler,link:2@assembler,loss:20@leader,hung-disk@leader,empty-disk@assembler,pause-all,power-all-lagging,woken,storm --load .1`, and `schema` | 62,232, 8,399 | ok. The oldest cut beside a fault of one node was 2.3 s |
+| 12106 | 5, 6 | churned; `--faults kill@assembler,replicas,power-all-old,sigterm@leader,partition@leader --load .08` | 25,150, 2,975 | **P6, Q9, O2**: after the SIGTERM, a cut of 7.7 s and 20 refused queries |
+| 12118 | 18, 16 | forced; `--heap 768m --faults kill@assembler,pause@leader,partition@assembler,old-disk@leader,power-all --load .03` | 52,871, 6,493 | ok. The oldest was 3.1 s |
+| 12119 | 18, 16 | `--heap 768m --faults stutter:1100@assembler,deaf@leader,loss:20@assembler,link:3@assembler,empty-disk@assembler,hung-disk@leader,drain@leader,pause-all,write-flood,power-all-lagging --load .03`, and `schema` | 136,134, 16,252 | **P9**: 16.7 s to an answer at p99 in the flood, and 3 of 26,327 bulks had none. It served 244 a second, of 250. P6 held narrowly, with a cut of 4.8 s beside the broken links |
+
+- **Seed 43 is [bug 44](bugs/44-cold-nodes.md).** 10d010e9 failed too, in one run on the same cores: 40 of 551 joins. Both surviving nodes of 43bb442f logged `warmed up on 0 recent queries`. After a restart of all, the replay's 3 s ran out before its first answer, probably in the wait for a cut.
+  Starting that clock at the first answer is the next thing to try. It would keep the ports of a cluster without cuts shut for longer.
+- **Seed 12106 has no known cause.** It began some 15 s after the signal, while the restarted node warmed up and replicas moved. One sound node paused four times for 0.4 s to collect garbage. So did a node of another cluster, on other cores, once in the same seconds, so the machine may have stalled.
+- **In seed 12119 the flooding client was late itself:** it offered 878 bulks a second of 1,000, and its own timeout is 10 s. How much of the wait was the nodes' was not measured.
+
+| other runs | result |
+| --- | --- |
+| `rolling_upgrade.py --seed 4`, from 10d010e9, on four cores of its own. [It had missed P4](wire-levels.md) on three shared ones | ok: cuts were 0.4 s old at p99. 27,150 writes, 3,859 answers |
+| `copies_under_faults.py 12201 3 kill,power-all,wipe,partition,old-disk,pause,power-all`, forced | ok. 40,960 writes, 35 restores, 33 named cuts |
+| `--stories all`, seed 12110 | Seven held. `ten_minutes` was stopped unjudged, for lack of time |
+| `new_addresses_never_elect.py`, `sole_seed_old_disk_loses_writes.py`, `refused_twin_steals_address.py` | ok |
+| 390 random queries against SQLite, on long keys with equal hashes and letters outside ASCII. 140 were at named cuts, which read keywords by their hashes. Half had the join index, and half relays and no index | all equal |
+| Searches of a just acknowledged index by a pattern, while the metadata's leader was cut off, killed, paused or deaf | 1,026 right, 38 refused with 503, none wrong |
+| Four damaged segments of two joined indices with a saved join index, each followed by `accept-data-loss` and new writes | 180 joins equalled the documents that were left |
+| 588 ranges and histograms of days around twelve changes of clocks, against Python's rules | Four differed, all for 30 December 2011 in Samoa, which never was. It is read as the next day |
+
+The last, a trial of the new clients on one node (seed 12100) and 78 more random queries ran on an earlier build of the same day, and the latter two found nothing. `bin/cutline check` was not run in this check. [Its seed 230 still fails](first-joins.md#the-fault-check).
+
+**Reading the changes since 10d010e9 found one loss, of files that were not a node's.** Each start deleted `rehearsal` in the data folder, a name that the check for somebody else's files did not list. A rehearsal now lies under `trash/`, and `WarmUpTest.aUsersOwnFolder…` failed before. No release had it.
+**O18 no longer holds as it is worded:** a restarted node with large shards keeps its ports shut for up to two minutes more, if a seed takes clients.
+
+**Replaced tests.** Each was read beside its predecessor, and judges at least as much. With the check of a late force taken out of the product, the rewritten `late_accept_data_loss_drops_writes.py` failed, as the index stayed red, and with it in it passed.
+Two loads are lighter: the benchmark looks up fewer doubtful writes beside its faults, and one client makes snapshots in place of three. The judge reported only the ids up to W17, Q24 and O21, and now reads them from the list.
+
 ## The check of snapshots, named cuts and saved views
 
 No fault run found a lost write, a wrong answer or a torn cut. One wrong search was found by hand, and is mended. All nodes were untrained, with `-XX:TieredStopAtLevel=1` and `-Dcutline.cores=2`.
