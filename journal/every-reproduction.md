@@ -24,6 +24,14 @@ Of the seven cases that are expected to fail by chance, `long_flood.py` did, ser
 `wide_self_join_ends_node.py` took 65 s, against 79 at ba9da66c. The twelve cases that first showed the known losses and wrong answers, `answers_differ.py` among them, ran again on 3c6356d8 and said `ok`.
 `bin/cutline bench --profile small` in `America/St_Johns` had 406 of 406 answers right.
 
+## Again, after the last fixes
+
+Discovery, takeovers and the plans changed after that run. So the required cases ran again on the code of 43bb442f, trained and with the usual flags, up to twenty at a time on 16 to 28 cores.
+The 20 guards passed in CI, and `rolling_upgrade.py` in [the independent check](promise-runs.md). Of the other 174, 173 said `ok`.
+
+`mixed_bulks_collapse_writes.py` saved 64% of its capacity, and so said `BUG`. It compares two rates, on cores that were 6% idle and shared with a changing set of other cases. One more run, on the four cores of its own that `run_all` gives, said `ok`.
+The seven cases that fail by chance were not run again.
+
 ## New attempts
 
 Every one of three new scripts found a fault that no test had. Each lay where an older rule met a case that its tests had left out.
