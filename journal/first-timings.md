@@ -156,3 +156,35 @@ joins a second, and OpenSearch at 195 to 210. The targets were set from those fi
 | [rising rates](load-curve-later.svg) | beyond the capacity, and with enough connections, answers had a p99 of about 2.2 s |
 | [`helpdesk` and `bank`](../results/other-schemas.txt), one run each | a p99 of 21 and 36 ms in 11 cores, against PostgreSQL's 46 and 40 in 2 |
 | [TPC-H](../results/other-schemas.txt) at scale 1 | 0.18 of PostgreSQL's time, and 1.8 times DuckDB's |
+
+## The release against 13ce5d01
+
+This is the [benchmark's](../docs/benchmark.md) `standard`, with three replicas and fsync on. Six trained nodes with heaps of 3 GB shared 24 cores, and the client had 8 more, of an AMD EPYC virtual machine that ran nothing else.
+They talked over loopback, without TLS. The release and 13ce5d01 ran alternately, on the same seeds, and a cell lists every run in order. About 100 answers of each warm step were replayed, and all of those were right.
+
+| | ba9da66c, the release | 13ce5d01 | aim |
+| --- | --- | --- | --- |
+| warm, at 300 a second: p50, ms | 9.4, 8.9, 9.1 | 9.3, 8.2, 8.4 | |
+| p99, ms | 36, 35, 34 | 25, 24, 23 | 16: **missed** |
+| cores | 10.6, 10.4, 9.8 | 6.8, 6.3, 6.4 | |
+| median of `buyer`, ms | 7.5, 7.0, 6.9 | 7.4, 6.5, 6.6 | 3: **missed** |
+| median of `search`, ms | 7.4, 7.1, 7.4 | 6.8, 6.0, 6.0 | 3: **missed** |
+| answers a second, of 4,000 offered | 1,070, 1,110, 970 | 1,650, 1,966, 2,049 | 4,000: **missed** |
+| the first 10 s after a load: p50, ms | 1,561, 106, 21 | 2,272, 2,131, 2,105 | |
+| p99, ms | 2,837, 2,331, 1,835 | 3,387, 2,655, 2,798 | 500: **missed, and worse** |
+| the first 10 s after a restart of all nodes: p99, ms | not timed | 175, 160, 225 | 500 |
+| from that start until the ports are open, s | not timed | 23, 23, 23 | 10: **missed** |
+
+No join failed at 300 a second, warm or cold. Offered 4,000, the rest were refused or waited for one of the client's connections, and the answers' p99 was 2.9, 12.7 and 7.4 s, against the release's 2.4 to 3.0.
+The steps are short, so they miss later waves of merges, and the flood meets nodes that are still compiling.
+
+```sh
+bin/cutline build
+taskset -c 0-23 bin/cutline cluster start --dir DIR --nodes 6 --heap 3g
+bench() { taskset -c 24-31 bin/cutline bench --cluster DIR "$@"; }
+bench --seed 7100 --warmup 0 --duration 10 --check-seconds 0    # 7110 and 7120 in the other runs
+bench --seed 7101 --skip-load --join-rate 4000 --connections 2000 --warmup 14 --duration 10 --check-seconds 0
+bench --seed 7102 --skip-load --warmup 3 --duration 20 --check-seconds 2
+bin/cutline cluster stop --dir DIR && taskset -c 0-23 bin/cutline cluster start --dir DIR
+bench --seed 7103 --skip-load --warmup 0 --duration 10 --check-seconds 0
+```
