@@ -163,3 +163,10 @@ The slower load has not been profiled.
 | the load, in s | 50, 41, 41 | 40, 40, 39 | -3% |
 
 These runs were not profiled. They cover the 40 s after a load, in which join indices are probably being built. Exports were changed afterwards, in ca6aa490, which this does not time.
+
+### With the export mended
+
+[fe770ffe's runs](../docs/performance.md#beside-postgresql-and-earlier-builds) give two usable pairs, since the host spoiled the first. **The aim is met in part.**
+`standard` takes a fifth less CPU than in 2b570f3, with a lower p99, but its median is 7 and 13% higher, and its load 18 and 4% longer.
+On `explosion` the aggregates' median is a third or less, and the exports' 20 and 13% lower. But in one pair the slowest aggregate took 3.0 s against 0.2, the bulks' p99 was 50% higher, and the load 14% longer.
+The host withheld 35 CPU-seconds from that run and none from its partner. In the other pair it was 2b570f3 that had an aggregate of 2.1 s. Neither was profiled.
