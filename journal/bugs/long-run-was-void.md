@@ -30,3 +30,13 @@ The first, of 300 s beside a compiler, was starved: 234 joins were refused, and 
 The others had 480 s, 20 joins a second in place of 30, and only the JVM's quick compiler. In the second a paused node woke early and shut down, in the second in which the shell that had started the run ended, so we take it for a signal from outside.
 The third had the same seed. No query or bulk to a sound node failed, the slowest such bulk took 1,046 ms, and the oldest cut was 1,751. **Its disk was not level:** 361 MB in the second quarter and 513 in the last.
 Logs were 402 MB of it, and none was beyond its bound. At a tenth of the rate they were still filling their spare files, and no tombstone was old enough to go.
+
+## The second try
+
+[It ran](../../results/half-an-hour.txt) on the reference cores, with three kills, three pauses and three partitions of 40 s each, and a drain. All 548,892 answers were replayed and right, as were the indices' totals.
+No query to a sound node failed, p99 was 38.5 ms, the oldest cut 1.9 s and the longest stall of writes 1.2 s. From the second quarter to the last, memory grew by 7% and the disk by 12%, while threads and files stayed level.
+
+**The script still said `BUG`,** because a bulk to a sound node failed. Every bulk that failed had gone to the latest fault's victim. But after two of the partitions, the victim turned bulks away for up to 0.3 s after its network was back, when it already counts as sound.
+We suppose that its door was still full of the writes that had waited for a leader. The script was not changed, and the run was not repeated.
+
+`buyer`'s p99 rose from 34 ms to 124 in the course of the run, as the rows that the clients read doubled.
