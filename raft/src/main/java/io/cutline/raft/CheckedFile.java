@@ -1,5 +1,6 @@
 package io.cutline.raft;
 
+import io.cutline.core.disk.Durable;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireLevel;
 import java.io.IOException;
@@ -42,7 +43,7 @@ public final class CheckedFile {
         Path draft = Files.write(file.resolveSibling(file.getFileName() + ".new"), bytes);
         IOUtils.fsync(draft, false);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        IOUtils.fsync(file.getParent(), true);
+        Durable.syncFolder(file.getParent());
     }
 
     /** Empty if there is no such file. Throws CorruptReplicaException if it is damaged. */

@@ -1,5 +1,6 @@
 package io.cutline.raft;
 
+import io.cutline.core.disk.Durable;
 import io.cutline.raft.recovery.Machine;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,7 +20,6 @@ import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,7 +100,7 @@ final class LogFolder {
     synchronized void syncNewSegments(Object stream, long from, long to) throws IOException {
         // A folder that is gone fails the sync. Its open file would go on taking entries.
         if (stream != syncedStream || from < syncedIndex || !Files.isDirectory(current)) {
-            IOUtils.fsync(current, true);
+            Durable.syncFolder(current);
             syncedStream = stream;
         }
         syncedIndex = to;
@@ -140,7 +140,7 @@ final class LogFolder {
         if (term < lastTerm) {
             writeTerm(lastTerm);
         }
-        IOUtils.fsync(current, true);
+        Durable.syncFolder(current);
     }
 
     /** The file of voters is given format 6 or a later one only once there is a mark. */
@@ -176,7 +176,7 @@ final class LogFolder {
         writeTerm(term);
         for (Path folder :
                 List.of(current.getParent(), root, root.toAbsolutePath().getParent())) {
-            IOUtils.fsync(folder, true);
+            Durable.syncFolder(folder);
         }
     }
 
@@ -341,7 +341,7 @@ final class LogFolder {
     void writeTrust() {
         try {
             Files.write(trustFile, new byte[0]);
-            IOUtils.fsync(root, true);
+            Durable.syncFolder(root);
             everTrusted = true;
         } catch (IOException e) {
             LOG.debug("Cannot write {}", trustFile, e);

@@ -1,6 +1,7 @@
 package io.cutline.raft;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.disk.Durable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +65,11 @@ final class SnapshotReceiver implements AutoCloseable {
                         SYNCS_AT_ONCE,
                         Thread.ofPlatform().name("snapshot-sync-", 0).daemon().factory())) {
             List<Future<Path>> syncs = paths.map(path -> threads.submit(() -> {
-                        IOUtils.fsync(path, Files.isDirectory(path));
+                        if (Files.isDirectory(path)) {
+                            Durable.syncFolder(path);
+                        } else {
+                            IOUtils.fsync(path, false);
+                        }
                         return path;
                     }))
                     .toList();

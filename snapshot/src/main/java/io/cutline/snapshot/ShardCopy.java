@@ -5,6 +5,7 @@ import com.google.common.io.ByteSource;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
+import io.cutline.core.disk.Durable;
 import io.cutline.shard.Shard;
 import io.cutline.shard.store.Rewind;
 import io.cutline.snapshot.archive.Archive;
@@ -123,7 +124,7 @@ final class ShardCopy {
         }
         Rewind.to(shard.seqNo(), draft);
         Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
-        IOUtils.fsync(folder.getParent(), true);
+        Durable.syncFolder(folder.getParent());
     }
 
     private void fetch(Manifest.File file, Path path) throws IOException {

@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import io.cutline.core.cpu.Deferrable;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.disk.Durable;
 import io.cutline.core.wire.Added;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.raft.CheckedFile;
@@ -163,8 +164,8 @@ final class GroupFiles implements AutoCloseable {
         whileOpen(() -> {
             if (checkpoint.position().equals(Machine.Position.NONE)) {
                 // The first checkpoint must not outlive the folders that it speaks for.
-                IOUtils.fsync(folder, true);
-                IOUtils.fsync(folder.getParent(), true);
+                Durable.syncFolder(folder);
+                Durable.syncFolder(folder.getParent());
             }
             reached.writeIn(folder);
             checkpoint = reached;

@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.disk.Durable;
 import io.cutline.core.memory.Turns;
 import io.cutline.core.wire.Codec;
 import io.cutline.net.state.GroupInfo;
@@ -101,7 +102,7 @@ final class GroupMachine implements Machine, AutoCloseable {
             // Moved first, so that a crash leaves no half of it to go back to.
             Path doomed = scratch.resolve(UUID.randomUUID().toString());
             Files.move(replaced, doomed, StandardCopyOption.ATOMIC_MOVE);
-            IOUtils.fsync(folder, true);
+            Durable.syncFolder(folder);
             IOUtils.rm(doomed);
         }
     }
@@ -277,7 +278,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         files.close();
         Files.move(current, replaced, StandardCopyOption.ATOMIC_MOVE);
         Files.move(snapshot, current, StandardCopyOption.ATOMIC_MOVE);
-        IOUtils.fsync(folder, true);
+        Durable.syncFolder(folder);
         loadOrGoBack();
     }
 

@@ -1,6 +1,7 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.disk.ReplicaFolder;
+import io.cutline.core.disk.Durable;
 import io.cutline.core.wire.Codec;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
@@ -181,8 +182,8 @@ public final class Salvage {
                 }
             }
         }
-        IOUtils.fsync(to, true);
-        IOUtils.fsync(to.getParent(), true);
+        Durable.syncFolder(to);
+        Durable.syncFolder(to.getParent());
         return new Remnant(to, index.uuid());
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.cluster.disk;
 
+import io.cutline.core.disk.Durable;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.raft.CheckedFile;
 import io.cutline.raft.CorruptReplicaException;
@@ -157,7 +158,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
         for (Path folder = root.toRealPath(); folder != null; folder = folder.getParent()) {
             // A folder that this user cannot both read and change is not one that it has added a name to.
             if (Files.isReadable(folder) && Files.isWritable(folder)) {
-                IOUtils.fsync(folder, true);
+                Durable.syncFolder(folder);
             }
         }
     }
@@ -239,7 +240,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
     public void vouch() throws IOException {
         if (!isVouchedFor()) {
             Files.write(root.resolve("node.vouched"), new byte[0]);
-            IOUtils.fsync(root, true);
+            Durable.syncFolder(root);
         }
     }
 

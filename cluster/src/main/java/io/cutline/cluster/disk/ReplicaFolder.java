@@ -1,5 +1,6 @@
 package io.cutline.cluster.disk;
 
+import io.cutline.core.disk.Durable;
 import io.cutline.net.state.GroupInfo;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,7 +74,7 @@ public final class ReplicaFolder {
 
     public void create() throws IOException {
         Files.createDirectories(path);
-        IOUtils.fsync(path.getParent(), true);
+        Durable.syncFolder(path.getParent());
     }
 
     public boolean has(Mark mark) {
@@ -89,7 +90,7 @@ public final class ReplicaFolder {
         } else {
             Files.delete(file(mark));
         }
-        IOUtils.fsync(path, true);
+        Durable.syncFolder(path);
     }
 
     private Path file(Mark mark) {
@@ -102,17 +103,17 @@ public final class ReplicaFolder {
             discard(path);
         } else {
             Files.move(path, aside, StandardCopyOption.ATOMIC_MOVE);
-            IOUtils.fsync(path.getParent(), true);
+            Durable.syncFolder(path.getParent());
         }
     }
 
     /** Moves the replica to a place that nothing opens or deletes, and gives that place. */
     public Path keepAsForgotten() throws IOException {
         Path kept = Files.createTempDirectory(Files.createDirectories(forgotten), path.getFileName() + "-");
-        IOUtils.fsync(forgotten.getParent(), true);
+        Durable.syncFolder(forgotten.getParent());
         Files.move(path, kept, StandardCopyOption.ATOMIC_MOVE);
-        IOUtils.fsync(forgotten, true);
-        IOUtils.fsync(path.getParent(), true);
+        Durable.syncFolder(forgotten);
+        Durable.syncFolder(path.getParent());
         return kept;
     }
 
@@ -133,7 +134,7 @@ public final class ReplicaFolder {
             keepAsForgotten();
         }
         Files.move(draft.path, path, StandardCopyOption.ATOMIC_MOVE);
-        IOUtils.fsync(path.getParent(), true);
+        Durable.syncFolder(path.getParent());
     }
 
     /**
@@ -152,7 +153,7 @@ public final class ReplicaFolder {
             setAside();
         }
         Files.move(draft.path, path, StandardCopyOption.ATOMIC_MOVE);
-        IOUtils.fsync(path.getParent(), true);
+        Durable.syncFolder(path.getParent());
         return true;
     }
 
@@ -168,9 +169,9 @@ public final class ReplicaFolder {
     public void noteLeaving() throws IOException {
         if (!hasLeft()) {
             Path notes = Files.createDirectories(left.getParent());
-            IOUtils.fsync(notes.getParent(), true);
+            Durable.syncFolder(notes.getParent());
             Files.createFile(left);
-            IOUtils.fsync(notes, true);
+            Durable.syncFolder(notes);
         }
     }
 
@@ -190,7 +191,7 @@ public final class ReplicaFolder {
         if (Files.exists(folder)) {
             Path doomed = trash.resolve(UUID.randomUUID().toString());
             Files.move(folder, doomed, StandardCopyOption.ATOMIC_MOVE);
-            IOUtils.fsync(folder.getParent(), true);
+            Durable.syncFolder(folder.getParent());
             IOUtils.rm(doomed);
         }
     }

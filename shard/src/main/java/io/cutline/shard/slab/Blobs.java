@@ -1,5 +1,6 @@
 package io.cutline.shard.slab;
 
+import io.cutline.core.disk.MappedFolder;
 import io.cutline.shard.memory.PageCache;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -18,7 +19,6 @@ import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
-import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
@@ -41,7 +41,7 @@ public final class Blobs implements AutoCloseable {
 
     /** @param checkpoint is run between short steps */
     public Blobs(Path folder, Runnable checkpoint) throws IOException {
-        this.directory = new MMapDirectory(folder, NoLockFactory.INSTANCE);
+        this.directory = new MappedFolder(folder);
         this.checkpoint = checkpoint;
     }
 

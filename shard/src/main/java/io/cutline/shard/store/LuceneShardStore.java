@@ -3,6 +3,7 @@ package io.cutline.shard.store;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
+import io.cutline.core.disk.MappedFolder;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.memory.Turns;
@@ -37,8 +38,6 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.MMapDirectory;
-import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 
@@ -113,9 +112,8 @@ public final class LuceneShardStore implements ShardStore {
         background.everySecond(this::tick);
     }
 
-    /** No lock file: the node locks its whole data folder. */
     static Directory map(Path folder) throws IOException {
-        return ReadAhead.takeOver(new MMapDirectory(folder, NoLockFactory.INSTANCE));
+        return ReadAhead.takeOver(new MappedFolder(folder));
     }
 
     /** Keeps join indices in this folder, and takes them from there as their shards open. Call it before any does. */

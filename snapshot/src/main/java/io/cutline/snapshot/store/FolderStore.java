@@ -1,6 +1,7 @@
 package io.cutline.snapshot.store;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.disk.Durable;
 import io.cutline.core.settings.NodeSetting;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -65,7 +66,7 @@ record FolderStore(Path folder) implements BlobStore {
         }
         // Another writer may have made these folders, and have yet to sync them.
         for (Path parent = file.getParent(); parent != null && parent.startsWith(folder); parent = parent.getParent()) {
-            IOUtils.fsync(parent, true);
+            Durable.syncFolder(parent);
         }
     }
 
@@ -73,7 +74,7 @@ record FolderStore(Path folder) implements BlobStore {
         if (!Files.isDirectory(path)) {
             makeDurably(path.getParent());
             Files.createDirectories(path);
-            IOUtils.fsync(path.getParent(), true);
+            Durable.syncFolder(path.getParent());
         }
     }
 
@@ -115,7 +116,7 @@ record FolderStore(Path folder) implements BlobStore {
             IOUtils.deleteFilesIgnoringExceptions(file.getParent());
         } else if (Files.isDirectory(file.getParent())) {
             // A piece that comes back is only garbage, but a snapshot's name must not.
-            IOUtils.fsync(file.getParent(), true);
+            Durable.syncFolder(file.getParent());
         }
     }
 
