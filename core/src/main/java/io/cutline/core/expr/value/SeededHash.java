@@ -24,9 +24,10 @@ public final class SeededHash {
     /** Unit tests fix it, so that they repeat. */
     private static final long SEED = Long.getLong("tests.hash_seed", new SecureRandom().nextLong());
 
-    private static final long LEFT = of(1);
-    private static final long RIGHT = of(2);
-    private static final long NULL = of(3);
+    // Not the hash of any length, with which a text's begins: the two would cancel, and leave a factor of 0.
+    private static final long LEFT = of(Long.MIN_VALUE);
+    private static final long RIGHT = of(Long.MIN_VALUE + 1);
+    private static final long NULL = of(Long.MIN_VALUE + 2);
 
     private SeededHash() {}
 
