@@ -54,3 +54,8 @@ SELECT array_agg(x), count(DISTINCT x) FROM unnest(ARRAY[3, 1, 3, 2, 1]) x
 SELECT array_agg(x), array_agg(DISTINCT x) FROM (VALUES (2), (NULL), (2)) v (x)
 SELECT string_agg(id::text, ' '), count(DISTINCT id % 2), sum(DISTINCT id % 3) FROM (SELECT * FROM sales ORDER BY id DESC) q
 SELECT id, array_agg(x), count(DISTINCT x) FROM makers, unnest(ARRAY[id, -1, id, -2, -1]) x WHERE id = 3 GROUP BY id
+
+-- Beside a subquery whose condition reads only the outer row
+SELECT array_agg(x) FROM unnest(ARRAY[1, 2, 3, 4]) x WHERE coalesce((SELECT 5 WHERE x % 2 = 0), 1) > 0
+SELECT array_agg(x) FROM unnest(ARRAY[1, 2, 3, 4]) x WHERE EXISTS (SELECT 1 FROM makers WHERE x % 2 = 0) OR x > 0
+SELECT * FROM (SELECT id, (SELECT max(id) FROM makers WHERE q.id % 2 = 0) FROM (SELECT * FROM sales ORDER BY id DESC) q LIMIT 3) top

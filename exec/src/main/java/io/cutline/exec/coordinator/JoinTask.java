@@ -3,6 +3,7 @@ package io.cutline.exec.coordinator;
 import io.cutline.core.CutlineException;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.data.Batch;
+import io.cutline.core.knob.Chance;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.Engine;
@@ -11,6 +12,7 @@ import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,18 +62,25 @@ record JoinTask(Engine.Query query, PhysicalPlan physicalPlan, long mostBytes) {
         long chunkBytes = Math.min(
                 mostBytes / CHUNK_SHARE,
                 PAGES_PER_CHUNK * coordinator.settings().pageBytes());
+        Chunk chunk = new Chunk();
+        Scans.Reader reader = isResumable() ? new Scans.Reader(chunk) : Scans.Reader.PLAIN;
         QueryRun run =
-                new QueryRun(coordinator, query, coordinator.taskPermits().get(), _ -> physicalPlan);
+                new QueryRun(coordinator, query, coordinator.taskPermits().get(), _ -> physicalPlan, reader);
         CompletableFuture<Reply> reply = CompletableFuture.supplyAsync(
-                () -> read(run, chunkBytes), coordinator.cpu().executor(Priority.HEAVY));
+                () -> read(run, chunk, chunkBytes), coordinator.cpu().executor(Priority.HEAVY));
         reply.whenComplete((_, _) -> run.close());
         return reply;
     }
 
-    private Reply read(QueryRun run, long chunkBytes) {
+    private boolean isResumable() {
+        return physicalPlan.answer().source() instanceof Pipeline.Scan input
+                && input.extent().orElse(null) instanceof Pipeline.Rest;
+    }
+
+    private Reply read(QueryRun run, Chunk chunk, long chunkBytes) {
         try {
-            Optional<List<Packed>> pages = gather(run, chunkBytes);
-            return new Reply(pages, run.unread(), run.stats(), run.analysis());
+            Optional<List<Packed>> pages = gather(run, chunk, chunkBytes);
+            return new Reply(pages, chunk.unread(), run.stats(), run.analysis());
         } catch (CutlineException e) {
             return switch (e.code()) {
                 case OVERLOADED, OUT_OF_MEMORY, DISK_FULL -> Reply.noRoom(run.stats());
@@ -81,17 +90,17 @@ record JoinTask(Engine.Query query, PhysicalPlan physicalPlan, long mostBytes) {
     }
 
     /** Encodes each batch as it comes, beside the thread that makes the next. */
-    private Optional<List<Packed>> gather(QueryRun run, long chunkBytes) {
+    private Optional<List<Packed>> gather(QueryRun run, Chunk chunk, long chunkBytes) {
         List<Packed> pages = new ArrayList<>();
         long bytes = 0;
         for (Optional<Batch> batch = run.next(); batch.isPresent(); batch = run.next()) {
             pages.add(Packed.encoded(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(List.of(batch.get()))));
             bytes += pages.getLast().size();
-            if (bytes > mostBytes) {
+            if (bytes > mostBytes || Chance.NO_ROOM.isForced()) {
                 return Optional.empty();
             }
-            if (bytes > chunkBytes) {
-                run.drain();
+            if (bytes > chunkBytes || Chance.FULL_CHUNK.isForced()) {
+                chunk.markFull();
             }
         }
         return Optional.of(pages);

@@ -1,5 +1,6 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -111,6 +112,11 @@ final class JoinTasks {
 
         @Override
         public Optional<List<ShardCursor>> remaining(JoinTask.Reply reply) {
+            if (!join.isResumable()
+                    && reply.pages().isPresent()
+                    && !reply.unread().isEmpty()) {
+                throw ErrorCode.INTERNAL.error(name, " ended before its last row, and cannot be resumed");
+            }
             return reply.pages().map(_ -> reply.unread());
         }
 

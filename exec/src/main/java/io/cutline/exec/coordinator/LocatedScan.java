@@ -66,10 +66,10 @@ record LocatedScan(
         return locate(new Locator.Question(origin, values))
                 .flatMap(located -> {
                     NumberedScans numbered = new NumberedScans(scans);
-                    return numbered.attempt(outer, context -> {
+                    return numbered.attempt(outer, out, (context, tentative) -> {
                         Members found = fetch(numbered, origin, located.reply().sets(), context);
                         locator.notice(origin, located, Lists.map(found.sets(), NumberSet::extent));
-                        Sink sink = context.open(pipeline.steps(), out);
+                        Sink sink = context.open(pipeline.steps(), tentative);
                         context.emit(found.values(), sink);
                         sink.finish();
                         return true;

@@ -3,6 +3,7 @@ package io.cutline.exec.coordinator;
 import com.google.common.collect.Maps;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Type;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.HashBuilder;
@@ -25,11 +26,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Runs one {@link NumberedJoin}: selects its sides' members, and sends their numbers with its scan. For the query's own thread. */
 final class NumberedJoinRun {
@@ -69,36 +71,55 @@ final class NumberedJoinRun {
 
     /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */
     boolean answer(Context outer, Sink out) {
-        return attempt(outer, context -> {
-                    run(
-                            sieve().isPresent()
-                                    ? List.of(selectDriver(numbered, observer, context))
-                                    : selectAll(context),
-                            context,
-                            out);
+        return attempt(outer, out, (context, sink) -> {
+                    selectAndRun(context, sink);
                     return true;
                 })
                 .isPresent();
+    }
+
+    /** All the pipeline's rows, or empty if a node declines. Each try fills a table of its own, so the steps need not hold rows back. */
+    Optional<HashBuilder> collect(List<Type> types, Context outer) {
+        return attempt(outer, _ -> true, (context, _) -> {
+            HashBuilder rows = new HashBuilder(types, List.of(), outer);
+            try {
+                selectAndRun(context, rows);
+                return rows;
+            } catch (RuntimeException e) {
+                rows.close();
+                throw e;
+            }
+        });
+    }
+
+    private void selectAndRun(Context context, Sink out) {
+        run(
+                sieve().isPresent() ? List.of(selectDriver(numbered, observer, context)) : selectAll(context),
+                context,
+                out);
     }
 
     /**
      * The same for a join of one side, which is a part of a larger one.
      *
-     * @param selected is run once it has its members
+     * @param selected is run whenever it has its members
      */
     boolean answerAsPart(Optional<EarlySelection> early, Runnable selected, Context outer, Sink out) {
-        return attempt(outer, context -> {
-                    Members members = early.map(EarlySelection::take)
-                            .orElseGet(() -> selectDriver(numbered, PipelineRunner.Observer.NONE, context));
+        // A further try needs newer members than those that were declined.
+        Iterator<EarlySelection> unused = early.stream().iterator();
+        return attempt(outer, out, (context, sink) -> {
+                    Members members = unused.hasNext()
+                            ? unused.next().take()
+                            : selectDriver(numbered, PipelineRunner.Observer.NONE, context);
                     selected.run();
-                    run(List.of(members), context, out);
+                    run(List.of(members), context, sink);
                     return true;
                 })
                 .isPresent();
     }
 
-    <T> Optional<T> attempt(Context outer, Function<Context, T> work) {
-        Optional<T> result = numbered.attempt(outer, work);
+    <T> Optional<T> attempt(Context outer, Sink out, BiFunction<Context, Sink, T> work) {
+        Optional<T> result = numbered.attempt(outer, out, work);
         if (result.isEmpty()) {
             observer.declined();
         }

@@ -2,8 +2,10 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.Sink;
 import io.cutline.exec.task.ByNumbers;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.plan.algebra.Lists;
@@ -18,15 +20,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** The scans by numbers that one pipeline tries. If a node declines one, none of them counts, and the pipeline goes by its keys. */
 final class NumberedScans {
     private static final long FIRST_PAUSE_MILLIS = 50;
 
     /** The pauses come to about a thirtieth of what a join by text has taken on so many documents. */
-    private static final long DOCUMENTS_PER_PAUSED_MILLI = 150_000;
+    private static final Knob DOCUMENTS_PER_PAUSED_MILLI = new Knob("documents_per_paused_milli", 150_000, 1);
 
     private final Scans scans;
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
@@ -47,18 +49,22 @@ final class NumberedScans {
     /**
      * Runs some work, with an account of its own. Empty if a node declined. Many declines pass within a moment, so it tries again
      * for a small part of the time that the keys themselves would take.
+     *
+     * @param work gives its rows only to the sink that it is handed. A decline after the first fails the query
      */
-    <T> Optional<T> attempt(Context outer, Function<Context, T> work) {
+    <T> Optional<T> attempt(Context outer, Sink out, BiFunction<Context, Sink, T> work) {
+        Tentative sink = new Tentative(out);
         for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis *= 2) {
             Context context = outer.part();
             try (Memory _ = context.memory()) {
-                T result = work.apply(context);
+                T result = work.apply(context, sink);
                 scans.coordinator().counters().byNumbers().increment();
                 scans.coordinator().tries().noteServed(scans.query().plan());
                 return Optional.of(result);
             } catch (Declined e) {
+                sink.giveUp(e.getMessage());
                 reports.forEach(ScanReport::decline);
-                if (pauseMillis * DOCUMENTS_PER_PAUSED_MILLI > scans.mostDocumentsOfAWorker()) {
+                if (pauseMillis * DOCUMENTS_PER_PAUSED_MILLI.value() > scans.mostDocumentsOfAWorker()) {
                     scans.coordinator().counters().declined().increment();
                     if (pauseMillis == FIRST_PAUSE_MILLIS && !scans.isForced()) {
                         scans.coordinator().tries().noteDeclined(scans.query().plan());

@@ -97,7 +97,7 @@ final class PipelineRunner {
         run(pipeline, Scans.Reader.PLAIN, out);
     }
 
-    private void run(Pipeline pipeline, Scans.Reader reader, Sink out) {
+    void run(Pipeline pipeline, Scans.Reader reader, Sink out) {
         List<Step> steps = pipeline.steps();
         // Tasks, top groups and a second thread would not wait to see whether their rows are wanted, and might fail on
         // them.
@@ -108,10 +108,16 @@ final class PipelineRunner {
         freeTablesOf(steps);
     }
 
+    /** A table that was not filled may have gone by numbers, or been tried so, and that fills those that it joins. */
     private void freeTablesOf(List<Step> steps) {
         for (Step step : steps) {
-            if (step instanceof Step.Probe probe && filled.containsKey(probe.table())) {
-                filled.remove(probe.table()).close();
+            if (step instanceof Step.Probe probe) {
+                if (filled.containsKey(probe.table())) {
+                    filled.remove(probe.table()).close();
+                } else {
+                    freeTablesOf(
+                            physicalPlan.tables().get(probe.table()).pipeline().steps());
+                }
             }
         }
     }
@@ -124,14 +130,14 @@ final class PipelineRunner {
 
     private void runInBestWay(Pipeline pipeline, Scans.Reader reader, Sink out) {
         Optional<TopGroups> top = TopGroups.of(physicalPlan, pipeline, scans.isForced());
-        if (answersByNumbers(pipeline, top, out)) {
+        if (Tentative.answers(out, sink -> answersByNumbers(pipeline, top, sink))) {
             return;
         }
         if (top.isEmpty()) {
             tasks.divide(physicalPlan, pipeline)
                     .ifPresentOrElse(
                             partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, reader, out));
-        } else if (!top.get().answer(scans, context, out)) {
+        } else if (!Tentative.answers(out, sink -> top.get().answer(scans, context, sink))) {
             runWhole(pipeline, reader, out);
         }
     }
@@ -154,14 +160,8 @@ final class PipelineRunner {
                 sorted.flatMap(first -> scans.numbered(physicalPlan, first).map(numbered -> runOf(numbered, first)));
         Optional<Boolean> proved =
                 bounded.isPresent() ? top.orElseThrow().answer(bounded.get(), scans, context, out) : Optional.of(false);
-        if (proved.isEmpty() || !(proved.get() || runOf(join.get(), pipeline).answer(context, out))) {
-            return false;
-        }
-        join.get()
-                .sides()
-                .forEach(side -> freeTablesOf(
-                        physicalPlan.tables().get(side.table()).pipeline().steps()));
-        return true;
+        return proved.isPresent()
+                && (proved.get() || runOf(join.get(), pipeline).answer(context, out));
     }
 
     /** An export takes a few of its origin's shards at a time, so that it starts at once and holds only their values, and the next few's. */
@@ -200,7 +200,7 @@ final class PipelineRunner {
         private Optional<EarlySelection> early = Optional.empty();
 
         void selectEarly() {
-            early = run.flatMap(NumberedJoinRun::selectEarly);
+            early = early.or(() -> run.flatMap(NumberedJoinRun::selectEarly));
         }
 
         boolean answersByNumbers(Runnable selected, Sink out) {
@@ -336,7 +336,8 @@ final class PipelineRunner {
                 }
             }
             case TopNPushdown candidates -> {
-                if (!new TopNPushdownRun(candidates, physicalPlan, this, scans, context).answer(sink)) {
+                if (!Tentative.answers(
+                        sink, new TopNPushdownRun(candidates, physicalPlan, this, scans, context)::answer)) {
                     run(candidates.whole(), new Branch(sink));
                 }
             }

@@ -148,7 +148,8 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 coordinator.within(query.memoryLimit()),
                 query,
                 coordinator.queryPermits().get(),
-                Subqueries::plan);
+                Subqueries::plan,
+                Scans.Reader.PLAIN);
     }
 
     @Override

@@ -14,7 +14,6 @@ import io.cutline.exec.operator.Context;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Replanner;
-import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +35,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleCursors.Curso
     private final Engine.Query query;
     private final Permit place;
     private final Function<Subqueries, PhysicalPlan> planner;
+    private final Scans.Reader reader;
     private final QueryControl control = new QueryControl();
     private final Task task = new Task(CpuScheduler.inheritedPriority());
     /** On other nodes a warm-up's tasks would rank with clients', or else creep while they held the few places for tasks. */
@@ -47,7 +47,12 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleCursors.Curso
     /** Whether workers are to be sent no table, because an attempt was refused memory. */
     private boolean lowMemory;
 
-    QueryRun(Coordinator coordinator, Engine.Query query, Permit place, Function<Subqueries, PhysicalPlan> planner) {
+    QueryRun(
+            Coordinator coordinator,
+            Engine.Query query,
+            Permit place,
+            Function<Subqueries, PhysicalPlan> planner,
+            Scans.Reader reader) {
         this.coordinator = coordinator;
         outputMemory = coordinator.accounts().get();
         Spool spool = new Spool(
@@ -56,6 +61,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleCursors.Curso
         this.query = query;
         this.place = place;
         this.planner = planner;
+        this.reader = reader;
         attempt = new Attempt(Stats.NONE);
     }
 
@@ -155,16 +161,6 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleCursors.Curso
         return output.isReaderIdle();
     }
 
-    /** Once it has given rows: see {@link Scans#drain}. */
-    void drain() {
-        attempt.scans.drain();
-    }
-
-    /** Once its rows have ended: see {@link Scans#unread}. */
-    List<ShardCursor> unread() {
-        return attempt.scans.unread();
-    }
-
     @Override
     public Stats stats() {
         return attempt.stats().plusCpu(task.usedNanos());
@@ -228,6 +224,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleCursors.Curso
                 try {
                     runner.run(
                             next.answer(),
+                            reader,
                             query.holdsBack() ? new HoldBack(memory.part(), this::answer) : this::answer);
                     return;
                 } catch (PlanChanged _) {

@@ -1,5 +1,6 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Exprs;
@@ -8,7 +9,6 @@ import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.ConciseTable;
 import io.cutline.exec.operator.Context;
-import io.cutline.exec.operator.HashBuilder;
 import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.exec.operator.Sink;
@@ -57,8 +57,8 @@ final class ScanRun {
     private final Context context;
     private final Scans.Reader reader;
     private final IndexInfo index;
-    /** Whether another node may go on from where it stops. */
-    private final boolean resumable;
+    /** Whether its cursors must mean the same to another scan, which may have other batches of keys. */
+    private final boolean sharesCursors;
 
     private final long mostBytesSent;
 
@@ -69,8 +69,8 @@ final class ScanRun {
         this.context = context;
         this.reader = reader;
         index = scans.indexOf(scan);
-        resumable = scan.extent().orElse(null) instanceof Pipeline.Rest;
-        mostBytesSent = resumable ? 0 : scans.mostBytesSent();
+        sharesCursors = scan.extent().orElse(null) instanceof Pipeline.Rest;
+        mostBytesSent = sharesCursors ? 0 : scans.mostBytesSent();
     }
 
     /** As {@link Scans#run}. */
@@ -92,8 +92,7 @@ final class ScanRun {
                 && reader.expectedRows() > MANY_ROWS
                 && running.onWorkers().stream().allMatch(Step.Project.class::isInstance);
         Sink sink = context.open(running.onCoordinator(), out);
-        // A table would only put the pieces of a large page together again.
-        Branch taken = new Branch(sink instanceof HashBuilder ? sink : rows -> context.emit(rows, sink));
+        Branch taken = new Branch(sink.takesLargeBatches() ? sink : rows -> context.emit(rows, sink));
         try (Memory held = scans.memory().part()) {
             ScanSpec spec = RangeFilters.addTo(scan.spec(), steps, context, held)
                     .withBloomPredicates(Lists.concat(bloomPredicates, keys.bloomPredicates()));
@@ -117,19 +116,28 @@ final class ScanRun {
             Pages pages = scans.pages(jobs.apply(rest), held);
             report.follow(pages.exchange()::traffic);
             rest = pages.feedAll(
-                    () -> !resumable && scans.shouldPause(),
+                    () -> !sharesCursors && scans.shouldPause(),
                     page -> reader.numbered().ifPresent(numbered -> numbered.take(page)),
                     rows -> {
                         report.received(rows);
-                        if (resumable && scans.isDraining()) {
+                        if (reader.chunk().filter(Chunk::isFull).isPresent()) {
                             pages.exchange().drain();
                         }
                         return sink.accept(rows);
                     });
-            scans.noteUnread(pages.exchange().unread());
+            leaveUnread(pages.exchange().unread());
             if (!rest.isEmpty()) {
                 scans.awaitReader();
             }
+        }
+    }
+
+    private void leaveUnread(List<ShardCursor> cursors) {
+        if (!cursors.isEmpty()) {
+            reader.chunk()
+                    .orElseThrow(
+                            () -> ErrorCode.INTERNAL.error("a scan of ", scan.index(), " ended before its last row"))
+                    .endAt(cursors);
         }
     }
 
@@ -254,7 +262,9 @@ final class ScanRun {
 
     /** Another node that goes on from its cursors might not have the same filter. */
     private int filterBatches(ScanSpec spec) {
-        if (resumable || spec.bloomPredicates().isEmpty() || reader.numbered().isPresent()) {
+        if (sharesCursors
+                || spec.bloomPredicates().isEmpty()
+                || reader.numbered().isPresent()) {
             return 0;
         }
         long bytes = (long) RESULT_BYTES_PER_FILTER_BYTE

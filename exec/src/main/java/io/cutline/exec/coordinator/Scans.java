@@ -66,16 +66,22 @@ final class Scans implements PhysicalPlanner.Counts {
      * What is known of whoever takes a pipeline's rows.
      *
      * @param bound as in {@link Fragment}
+     * @param chunk present if the scan may stop early, since another call goes on from there
      */
-    record Reader(double expectedRows, Optional<Expr.Literal> bound, Optional<NumberedScan> numbered) {
+    record Reader(
+            double expectedRows, Optional<Expr.Literal> bound, Optional<NumberedScan> numbered, Optional<Chunk> chunk) {
         static final Reader PLAIN = new Reader(0, Optional.empty());
 
         Reader(double expectedRows, Optional<Expr.Literal> bound) {
-            this(expectedRows, bound, Optional.empty());
+            this(expectedRows, bound, Optional.empty(), Optional.empty());
         }
 
         Reader(NumberedScan numbered) {
-            this(0, Optional.empty(), Optional.of(numbered));
+            this(0, Optional.empty(), Optional.of(numbered), Optional.empty());
+        }
+
+        Reader(Chunk chunk) {
+            this(0, Optional.empty(), Optional.empty(), Optional.of(chunk));
         }
     }
 
@@ -91,13 +97,11 @@ final class Scans implements PhysicalPlanner.Counts {
     private final List<String> notes = new CopyOnWriteArrayList<>();
     private final Map<String, Double> documents = new ConcurrentHashMap<>();
     private final Map<String, Integer> workers = new ConcurrentHashMap<>();
-    private volatile boolean draining;
+
     private volatile boolean withoutNumbers;
 
     /** Only one thread can wait for an idle reader. */
     private volatile boolean onTwoThreads;
-
-    private volatile List<ShardCursor> unread = List.of();
 
     /**
      * @param lowMemory whether to send workers no table and no list of keys, but only filters, and have them make no text
@@ -255,24 +259,6 @@ final class Scans implements PhysicalPlanner.Counts {
 
     int shardsOf(String name) {
         return query.indices().get(name).settings().shards();
-    }
-
-    /** From any thread: makes a scan of a {@link Pipeline.Rest} end soon, with every row that it has read handed on. */
-    void drain() {
-        draining = true;
-    }
-
-    /** What the last scan left unread because it was drained. */
-    List<ShardCursor> unread() {
-        return unread;
-    }
-
-    boolean isDraining() {
-        return draining;
-    }
-
-    void noteUnread(List<ShardCursor> cursors) {
-        unread = cursors;
     }
 
     /** Whether a scan should drop what it holds, and {@link #awaitReader}. */

@@ -212,7 +212,7 @@ final class TopGroups {
         if (bounding.isEmpty() || repeatsMembers) {
             return Optional.of(false);
         }
-        return sorted.attempt(outer, context -> {
+        return sorted.attempt(outer, out, (context, sink) -> {
             Members all = sorted.select(sides.getFirst(), context);
             RowCollector bounds = new RowCollector(context.memory());
             sorted.scan(sides, List.of(all), bounding.get().steps(), context, bounds);
@@ -227,7 +227,7 @@ final class TopGroups {
             if (Double.isFinite(bound) && places.length > 0) {
                 sorted.run(List.of(sorted.fetch(all.numbersAt(places), context)), context, best);
             }
-            return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, outer, out);
+            return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, outer, sink);
         });
     }
 

@@ -113,17 +113,21 @@ final class TopNPushdownRun {
     /** A try whose candidates a join index finds, in place of the sketches. Empty if none can. */
     private Optional<Boolean> answerByNumbers(TopNPushdown.Try attempt, Sink out) {
         var sorted = new Pipeline(table.pipeline().source(), stepsOf(attempt));
-        try (HashBuilder best = new HashBuilder(table.types(), List.of(), context)) {
-            return Optional.of((Pipeline.Scan) sorted.source())
-                    .filter(_ -> scans.mayNumber())
-                    .flatMap(scan -> NumberedJoin.sifting(scan, candidates.sketches(), sorted.steps(), scans))
-                    .filter(join -> {
-                        declined = !new NumberedJoinRun(join, sorted, physicalPlan, scans, PipelineRunner.Observer.NONE)
-                                .answer(context, best);
-                        return !declined;
-                    })
-                    .map(_ -> join(attempt, best, Optional.empty(), out));
-        }
+        return Optional.of((Pipeline.Scan) sorted.source())
+                .filter(_ -> scans.mayNumber())
+                .flatMap(scan -> NumberedJoin.sifting(scan, candidates.sketches(), sorted.steps(), scans))
+                .flatMap(join -> {
+                    Optional<HashBuilder> best = new NumberedJoinRun(
+                                    join, sorted, physicalPlan, scans, PipelineRunner.Observer.NONE)
+                            .collect(table.types(), context);
+                    declined = best.isEmpty();
+                    return best;
+                })
+                .map(best -> {
+                    try (best) {
+                        return join(attempt, best, Optional.empty(), out);
+                    }
+                });
     }
 
     private List<Step> stepsOf(TopNPushdown.Try attempt) {

@@ -151,8 +151,11 @@ final class Split {
         if (remaining.equals(cursors)) {
             return false;
         }
-        assert remaining.stream().allMatch(to -> BY_PROGRESS.compare(cursors.get(positionOf(to.shard())), to) <= 0)
-                : "a cursor went back, from " + cursors + " to " + remaining;
+        for (ShardCursor to : remaining) {
+            if (BY_PROGRESS.compare(cursors.get(positionOf(to.shard())), to) > 0) {
+                throw ErrorCode.INTERNAL.error("a cursor went back, from ", cursors, " to ", remaining);
+            }
+        }
         cursors = remaining;
         setbacks.clear();
         return true;

@@ -5,11 +5,15 @@ import io.cutline.core.data.Type;
 import io.cutline.core.memory.Memory;
 import io.cutline.plan.physical.BuildKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 
-/** Makes a table of the rows that it is given: in memory if they fit, and otherwise on disk. Closing it frees the table. */
+/**
+ * Makes a table of the rows that it is given: in memory if they fit, and otherwise on disk. A table without keys replays them in
+ * the order in which they came. Closing it frees the table.
+ */
 public final class HashBuilder implements Sink, AutoCloseable {
     private final List<Type> types;
     private final List<BuildKey> keys;
@@ -53,11 +57,18 @@ public final class HashBuilder implements Sink, AutoCloseable {
         return true;
     }
 
+    @Override
+    public boolean takesLargeBatches() {
+        return true;
+    }
+
     private void add(Batch rows, long bytes) {
         Memory memory = context.memory();
         if (spilled == null && !memory.trySet(memory.used() + bytes)) {
             memory.set(0);
             spilled = new Partitions(keys.stream().map(BuildKey::column).toList(), 0, context);
+            // Reversed, so that each batch can be let go of once it is written.
+            Collections.reverse(held);
             while (!held.isEmpty()) {
                 context.checkpoint().run();
                 spilled.add(held.removeLast());

@@ -13,4 +13,9 @@ public interface Sink {
     default Object bound() {
         return null;
     }
+
+    /** Whether it would only put the pieces of a large batch together again. */
+    default boolean takesLargeBatches() {
+        return false;
+    }
 }

@@ -5,6 +5,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.knob.Chance;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
 import io.cutline.plan.algebra.Lists;
@@ -63,7 +64,9 @@ final class IndexJoinTask extends NumbersTask {
                     .mapToInt(shard -> shard.cursor().batch())
                     .min()
                     .orElse(places);
-            Optional<List<Readers.Position>> moved = first.isMidway() ? readKey(first) : readRange(first, end);
+            Optional<List<Readers.Position>> moved = Chance.DECLINE.isForced()
+                    ? Optional.empty()
+                    : first.isMidway() ? readKey(first) : readRange(first, end);
             if (moved.isEmpty()
                     && !goElsewhere(rest)
                     && fragment.readiness()

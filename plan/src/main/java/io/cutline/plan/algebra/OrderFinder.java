@@ -151,8 +151,11 @@ final class OrderFinder {
         if (!oneSided && keys.size() > MOST_COMBINED_KEYS) {
             return new Ordering(rows, left.keys(), false, false);
         }
-        boolean constant =
-                join.right() instanceof Node.Aggregate total && total.groupBy().isEmpty();
+        // A join with a condition gives the rows that meet it first.
+        boolean constant = join.kind() == Kind.INNER
+                && join.condition().equals(Expr.TRUE)
+                && join.right() instanceof Node.Aggregate total
+                && total.groupBy().isEmpty();
         return new Ordering(
                 rows,
                 keys,

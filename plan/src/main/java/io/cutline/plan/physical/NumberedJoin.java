@@ -132,7 +132,7 @@ public record NumberedJoin(
     /**
      * The candidates of a {@link TopNPushdown}, found by the numbers of its sketches' keys. Empty if some can only be hashed.
      *
-     * @param steps give no row before they have all
+     * @param steps may give rows at once, which whoever runs it must drop if it starts over
      */
     public static Optional<NumberedJoin> sifting(
             Pipeline.Scan scan, List<TopNPushdown.Sketch> sketches, List<Step> steps, PhysicalPlanner.Counts facts) {

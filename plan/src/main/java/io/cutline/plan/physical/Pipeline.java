@@ -50,7 +50,7 @@ public record Pipeline(Source source, List<Step> steps) {
     }
 
     /**
-     * What lies beyond these cursors. Such a scan may stop early, and another node may go on from where it did. So its keys
+     * What lies beyond these cursors. They come from another scan, perhaps another node's. So its keys
      * travel only as filters: which batch a key falls in depends on the order in which its table was filled.
      */
     @Tag(1)
