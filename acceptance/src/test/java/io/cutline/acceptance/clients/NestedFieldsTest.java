@@ -187,6 +187,29 @@ class NestedFieldsTest {
     }
 
     @Test
+    void nestedFieldsWithRulesOfTheirOwnAreRestored(@TempDir Path dir) throws IOException {
+        send("PUT /ruled", """
+                {'settings': {'number_of_replicas': 0}, 'mappings': {'properties': {
+                  'lines': {'type': 'nested', 'dynamic': 'strict', 'properties': {
+                    'sku': {'type': 'keyword'},
+                    'extra': {'dynamic': true, 'properties': {'a': {'type': 'long'}}},
+                    'taxes': {'type': 'nested', 'dynamic': false, 'properties': {'rate': {'type': 'long'}}}}}}}}""").require();
+        send(
+                        "PUT /ruled/_doc/1",
+                        "{'lines': [{'sku': 'a', 'extra': {'b': 1}, 'taxes': [{'rate': 7, 'x': 1}]}, {'sku': 'b'}]}")
+                .require();
+        var mapping = rest.get("/ruled/_mapping").require();
+
+        tool("backup", dir.resolve("backup").toString(), "ruled");
+        rest.delete("/ruled").require();
+        tool("restore", dir.resolve("backup").toString());
+        assertThat(rows("SELECT sku FROM \"ruled.lines\" ORDER BY _position")).isEqualTo("[['a'],['b']]");
+        assertThat(rest.get("/ruled/_mapping").require().toString())
+                .contains("strict")
+                .isEqualTo(mapping.toString());
+    }
+
+    @Test
     void moneyThatRoundsAsInFormat5IsRestoredSo(@TempDir Path dir) throws IOException {
         send("PUT /former", """
                 {'settings': {'number_of_replicas': 0}, 'mappings': {'properties': {

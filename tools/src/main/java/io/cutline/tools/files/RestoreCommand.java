@@ -189,7 +189,9 @@ public final class RestoreCommand implements Callable<Integer> {
                         prefixes.add(name + ".");
                     }
                     if (prefixes.stream().anyMatch((name + ".")::startsWith)) {
-                        properties.set(name, definition.deepCopy().without(List.of("properties", "dynamic")));
+                        properties.set(
+                                name,
+                                definition.deepCopy().without(List.of("properties", "dynamic", "always_dynamic")));
                     }
                 });
         return Optional.of(mappings).filter(_ -> !prefixes.isEmpty());
