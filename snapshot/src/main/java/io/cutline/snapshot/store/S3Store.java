@@ -1,6 +1,7 @@
 package io.cutline.snapshot.store;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import io.cutline.net.state.Repository;
 import java.io.ByteArrayInputStream;
@@ -31,7 +32,9 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The keys of one bucket that have a prefix. Nothing is left to the SDK's defaults that could make it call any host but the endpoint. */
 final class S3Store implements BlobStore {
@@ -115,11 +118,24 @@ final class S3Store implements BlobStore {
     public Map<String, Long> list(String folder) throws IOException {
         return call(() -> {
             Map<String, Long> sizes = new TreeMap<>();
-            client.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + folder + "/"))
-                    .contents()
+            client.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + folder + "/")).stream()
+                    .flatMap(page -> contentsOf(page).stream())
                     .forEach(blob -> sizes.put(blob.key().substring(prefix.length()), blob.size()));
             return sizes;
         });
+    }
+
+    /** The SDK reads any reply of 200 as a page, and one that names no next page as the last. Files are freed by what a listing lacks. */
+    private static List<S3Object> contentsOf(ListObjectsV2Response page) {
+        boolean goesOn = !Strings.isNullOrEmpty(page.nextContinuationToken());
+        if (page.isTruncated() == null
+                || (page.isTruncated() && !goesOn)
+                || (page.keyCount() != null
+                        && page.keyCount()
+                                > page.contents().size() + page.commonPrefixes().size())) {
+            throw new IllegalStateException("the reply to a listing is not a whole listing");
+        }
+        return page.contents();
     }
 
     @Override

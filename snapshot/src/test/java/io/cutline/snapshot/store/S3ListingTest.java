@@ -1,0 +1,64 @@
+package io.cutline.snapshot.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.sun.net.httpserver.HttpServer;
+import io.cutline.net.state.Repository;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class S3ListingTest {
+    private static final String BLOB = "<Contents><Key>data/a</Key><Size>3</Size></Contents>";
+    private static final String FIRST = "<ListBucketResult><IsTruncated>true</IsTruncated>" + BLOB
+            + "<NextContinuationToken>next</NextContinuationToken></ListBucketResult>";
+
+    private static Map<String, Long> list(String firstPage, String secondPage) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                boolean goesOn = exchange.getRequestURI().getQuery().contains("continuation-token");
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write((goesOn ? secondPage : firstPage).getBytes(UTF_8));
+            }
+        });
+        server.start();
+        try {
+            String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+            Map<String, String> settings =
+                    Map.of("bucket", "bucket", "endpoint", endpoint, "access_key", "ACCESS", "secret_key", "SECRET");
+            return new BlobStores(Optional.empty())
+                    .open(new Repository("r", "s3", settings))
+                    .list("data");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void aListingEndsWhereItSaysSo() throws IOException {
+        assertThat(list(FIRST, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"))
+                .isEqualTo(Map.of("data/a", 3L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "<html><body>Back soon</body></html>",
+                "<ListBucketResult><IsTruncated>true</IsTruncated>" + BLOB + "</ListBucketResult>",
+                "<ListBucketResult><IsTruncated>false</IsTruncated><KeyCount>2</KeyCount>" + BLOB
+                        + "</ListBucketResult>"
+            })
+    void anyOtherReplyIsAnError(String reply) {
+        assertThatIOException().isThrownBy(() -> list(reply, reply));
+        assertThatIOException().isThrownBy(() -> list(FIRST, reply));
+    }
+}
