@@ -324,7 +324,8 @@ final class FieldValues {
             return true;
         }
         BigDecimal sent = new BigDecimal(json.getText().strip());
-        return sent.compareTo(new BigDecimal(number)) == 0 || sent.compareTo(BigDecimal.valueOf(number)) == 0;
+        return Double.isFinite(number)
+                && (sent.compareTo(new BigDecimal(number)) == 0 || sent.compareTo(BigDecimal.valueOf(number)) == 0);
     }
 
     private Long whole(JsonParser json, long min, long max) throws IOException {

@@ -14,6 +14,7 @@ import io.cutline.shard.part.Newest;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
 
 /** Applies the writes of one log entry to a view's open memtable. A write is checked in full before it changes anything. */
@@ -82,6 +83,21 @@ final class EntryApplier {
         }
     }
 
+    /**
+     * For work on a document that changes nothing and depends only on the log. Even a bug in it is only a refusal: thrown, it would stop
+     * every replica at this entry for ever.
+     */
+    static <T> T failingAlone(Supplier<T> parsing) {
+        try {
+            return parsing.get();
+        } catch (CutlineException refused) {
+            throw refused;
+        } catch (RuntimeException e) {
+            throw ErrorCode.BAD_DOCUMENT.error(
+                    "the document cannot be parsed (", e.getClass().getSimpleName(), ")");
+        }
+    }
+
     private static String shortened(String reason) {
         return reason.codePointCount(0, reason.length()) <= LONGEST_REASON
                 ? reason
@@ -115,7 +131,7 @@ final class EntryApplier {
     private WriteResult update(Write.Update update, Function<byte[], Patch> reading, Newest old) throws IOException {
         long keyBytes = Patch.bytesOfKeys(update.doc());
         turn.growTo(keyBytes);
-        Patch patch = reading.apply(update.doc());
+        Patch patch = failingAlone(() -> reading.apply(update.doc()));
         if (!(old instanceof Newest.Row) && update.upsert().isEmpty()) {
             throw ErrorCode.DOCUMENT_MISSING.error("[", update.id(), "]: document missing");
         }
@@ -142,8 +158,8 @@ final class EntryApplier {
                 + bytesOfCopies(size + update.doc().length));
         byte[] before = narrow != null ? narrow : row.part().source(row.row(), reads);
         rewrittenBytes += before.length;
-        Patch.Result patched = patch.applyTo(before);
-        Cells cells = parser.parsePatched(patched.source(), update.doc());
+        Patch.Result patched = failingAlone(() -> patch.applyTo(before));
+        Cells cells = failingAlone(() -> parser.parsePatched(patched.source(), update.doc()));
         return patched.changed() || !update.detectNoop()
                 ? put(update.id(), old, cells, number)
                 : new WriteResult.Unchanged(old.version());
@@ -175,7 +191,7 @@ final class EntryApplier {
 
     private WriteResult put(String id, Newest old, byte[] source, long number) {
         turn.growTo(bytesOfCopies(source.length));
-        return put(id, old, parser.cellsOf(source), number);
+        return put(id, old, failingAlone(() -> parser.cellsOf(source)), number);
     }
 
     private WriteResult put(String id, Newest old, Cells cells, long number) {

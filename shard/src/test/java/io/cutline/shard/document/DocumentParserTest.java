@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +37,16 @@ class DocumentParserTest {
         assertThat(DocumentParser.sharedFor(new Mapping(MAPPING.fields())))
                 .isSameAs(DocumentParser.sharedFor(MAPPING))
                 .isNotSameAs(DocumentParser.sharedFor(Mapping.EMPTY));
+    }
+
+    @Test
+    void aNumberBeyondAnyDoubleIsRefusedWhateverTheScalingFactor() {
+        Mapping.Field size =
+                new Mapping.Field("size", FieldType.SCALED_FLOAT, Map.of(FieldOption.SCALING_FACTOR, "1.0E-300"));
+        DocumentParser scaled = new DocumentParser(new Mapping(List.of(size)));
+        assertThatThrownBy(() -> scaled.cellsOf(json("{'size':1" + "0".repeat(309) + "}")))
+                .isInstanceOf(CutlineException.class)
+                .hasMessageContaining("size");
     }
 
     @Test
