@@ -4,14 +4,14 @@ package io.cutline.core;
 public final class Glob {
     private Glob() {}
 
-    public static boolean matches(String pattern, String name) {
+    public static boolean matches(String pattern, CharSequence name) {
         int star = pattern.indexOf('*');
-        if (star < 0 || !name.regionMatches(0, pattern, 0, star)) {
-            return pattern.equals(name);
+        if (star < 0 || !hasAt(name, 0, pattern.substring(0, star))) {
+            return pattern.contentEquals(name);
         }
         int at = star;
         for (int next = pattern.indexOf('*', star + 1); next >= 0; next = pattern.indexOf('*', star + 1)) {
-            int found = name.indexOf(pattern.substring(star + 1, next), at);
+            int found = indexOf(name, pattern.substring(star + 1, next), at);
             if (found < 0) {
                 return false;
             }
@@ -19,7 +19,18 @@ public final class Glob {
             star = next;
         }
         int rest = pattern.length() - star - 1;
-        return name.length() - at >= rest && name.regionMatches(name.length() - rest, pattern, star + 1, rest);
+        return name.length() - at >= rest && hasAt(name, name.length() - rest, pattern.substring(star + 1));
+    }
+
+    private static boolean hasAt(CharSequence name, int at, String part) {
+        return at + part.length() <= name.length() && part.contentEquals(name.subSequence(at, at + part.length()));
+    }
+
+    /** A name that is being built may be megabytes long, and is not copied. */
+    private static int indexOf(CharSequence name, String part, int from) {
+        return name instanceof StringBuilder built
+                ? built.indexOf(part, from)
+                : name.toString().indexOf(part, from);
     }
 
     /** Whether some name matches both. */

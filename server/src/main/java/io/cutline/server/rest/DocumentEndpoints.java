@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** One document at a time, and counting and refreshing. */
@@ -203,20 +204,22 @@ public final class DocumentEndpoints {
     private static List<Wanted> wanted(Request request) {
         ObjectNode body = request.json();
         Json.allowOnly(body, "an _mget", "docs", "ids");
+        int count = body.path("docs").size() + body.path("ids").size();
+        if (count == 0 || count > MAX_GETS) {
+            throw ErrorCode.BAD_REQUEST.error("an _mget must list from 1 to ", MAX_GETS, " docs or ids");
+        }
+        Function<JsonNode, SourceFilter> filters = SourceFilter.forEachBody(request);
         List<Wanted> wanted = new ArrayList<>();
         for (JsonNode doc : body.path("docs")) {
             Json.allowOnly(Json.asObject(doc, "each of docs"), "each of docs", "_index", "_id", "_source");
             wanted.add(wanted(
                     doc.path("_index").asText(request.segment("index")),
                     doc.path("_id"),
-                    SourceFilter.of(request, doc.path("_source"))));
+                    filters.apply(doc.path("_source"))));
         }
         body.path("ids")
-                .forEach(id -> wanted.add(
-                        wanted(request.segment("index"), id, SourceFilter.of(request, MissingNode.getInstance()))));
-        if (wanted.isEmpty() || wanted.size() > MAX_GETS) {
-            throw ErrorCode.BAD_REQUEST.error("an _mget must list from 1 to ", MAX_GETS, " docs or ids");
-        }
+                .forEach(id ->
+                        wanted.add(wanted(request.segment("index"), id, filters.apply(MissingNode.getInstance()))));
         return wanted;
     }
 

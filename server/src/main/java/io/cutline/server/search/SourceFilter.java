@@ -36,8 +36,13 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
 
     /** What the query string says, or else what a body has for {@code _source}. */
     public static SourceFilter of(Request request, JsonNode inBody) {
+        return forEachBody(request).apply(inBody);
+    }
+
+    /** Likewise for a request with many bodies, which share one filter if the query string gives it. */
+    public static Function<JsonNode, SourceFilter> forEachBody(Request request) {
         if (PARAMS.stream().allMatch(name -> request.param(name).isEmpty())) {
-            return of(inBody);
+            return SourceFilter::of;
         }
         Function<String, List<String>> names = param -> Splitter.on(',')
                 .omitEmptyStrings()
@@ -45,10 +50,11 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
         String source = request.param("_source").orElse("true");
         boolean listsNames =
                 !source.equals("true") && request.param("_source_includes").isEmpty();
-        return new SourceFilter(
+        SourceFilter shared = new SourceFilter(
                 !source.equals("false"),
                 names.apply(listsNames ? "_source" : "_source_includes"),
                 names.apply("_source_excludes"));
+        return _ -> shared;
     }
 
     private static SourceFilter of(JsonNode source) {
@@ -75,20 +81,21 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
         try (JsonParser json = Json.SKIMMERS.createParser(source.substring(source.indexOf('{')))) {
             StringBuilder kept = new StringBuilder();
             json.nextToken();
-            copyObject(json, "", includes.isEmpty(), kept);
+            copyObject(json, new StringBuilder(), includes.isEmpty(), kept);
             return kept.toString();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** Each of these says whether it has copied anything from inside the value. */
-    private boolean copyObject(JsonParser json, String prefix, boolean included, StringBuilder kept)
+    /** Each of these says whether it has copied anything from inside the value. All levels share one path, since keys may be long. */
+    private boolean copyObject(JsonParser json, StringBuilder path, boolean included, StringBuilder kept)
             throws IOException {
         int start = kept.append('{').length();
+        int prefixLength = path.length();
         while (json.nextToken() != JsonToken.END_OBJECT) {
             Effort.step();
-            String path = prefix + json.currentName();
+            path.append(json.currentName());
             boolean whole = included || matches(includes, path);
             int before = kept.length();
             quote(json.currentName(), kept.append(before > start ? "," : "")).append(':');
@@ -99,13 +106,17 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
             } else if (!copyValue(json, path, whole, kept) && !whole) {
                 kept.setLength(before);
             }
+            path.setLength(prefixLength);
         }
         return kept.append('}').length() > start + 1;
     }
 
-    private boolean copyValue(JsonParser json, String path, boolean included, StringBuilder kept) throws IOException {
+    private boolean copyValue(JsonParser json, StringBuilder path, boolean included, StringBuilder kept)
+            throws IOException {
         if (json.hasToken(JsonToken.START_OBJECT)) {
-            return copyObject(json, path + ".", included, kept);
+            boolean copied = copyObject(json, path.append('.'), included, kept);
+            path.setLength(path.length() - 1);
+            return copied;
         } else if (json.hasToken(JsonToken.START_ARRAY)) {
             int start = kept.append('[').length();
             while (json.nextToken() != JsonToken.END_ARRAY) {
@@ -123,10 +134,8 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
         return included;
     }
 
-    private static boolean matches(List<String> patterns, String path) {
-        return patterns.stream()
-                .anyMatch(pattern ->
-                        Glob.matches(pattern, path) || (path.contains(".") && Glob.matches(pattern + ".*", path)));
+    private static boolean matches(List<String> patterns, StringBuilder path) {
+        return patterns.stream().anyMatch(pattern -> Glob.matches(pattern, path) || Glob.matches(pattern + ".*", path));
     }
 
     private static StringBuilder quote(String text, StringBuilder out) {

@@ -1,0 +1,17 @@
+# One `_mget`, or two filtered `GET`s, ended a node
+
+Found by a model's independent test of limits and rights, at fd08bf64.
+
+**How it showed.** `repro/mget_filter_ends_node.py`: 100,000 ids and a filter of 700 names, from a user with no rights.
+`repro/source_filter_of_deep_document_ends_node.py`: a document of 4.8 MB with 98 levels of long keys.
+
+**Cause.** `_mget` parsed and kept the query string's filter once for each id, before it counted them. The filter kept a document's whole path twice
+at each level. Neither was charged to the pool.
+
+**Fix.** Ids are counted first, and share one filter. All levels share one path. Searches use the same code.
+
+**Tests.** `SourceFilterTest` counts what the filter allocates. The first script is a guard, which CI runs.
+
+**Cost.** None.
+
+**Left.** The time to filter still grows with a document's keys times the length of their path, where a pattern has a star in its middle.
