@@ -39,6 +39,7 @@ def unsure(w: Any) -> Any:
 
 
 writes, by_id = of["write"], collections.defaultdict(list)
+w: Any
 for w in writes:
     w["acked"] = "seq" in w
     by_id[w["index"], w["id"]].append(w)
@@ -52,7 +53,7 @@ for f in of["final"]:
     hold("P1", len(rows) == len(f["rows"]), f["t0"], lambda: f"an id twice in {index}")
     for id, shard, seq, version, source in f["rows"]:
         doc = json.loads(source)
-        w: Any = next(
+        w = next(
             (
                 w
                 for w in reversed(by_id[index, id] or by_id["cur", id])

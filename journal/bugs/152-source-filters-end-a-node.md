@@ -10,6 +10,8 @@ at each level. Neither was charged to the pool.
 
 **Fix.** Ids are counted first, and share one filter. All levels share one path. Searches use the same code.
 
+**What failed.** A first version copied the path for each match. That held less at once, but was still quadratic, and the test refused it.
+
 **Tests.** `SourceFilterTest` counts what the filter allocates. The first script is a guard, which CI runs.
 
 **Cost.** None.
