@@ -1,6 +1,6 @@
 # Bugs, by the rule that each broke
 
-Each entry says how a bug showed, its cause, the fix, its test and its cost. Those with numbers were found by a check of f5f98ea or while fixing its findings,
+Each entry says how a bug showed, its cause, the fix, its test and its cost. Those with numbers were found by checks of f5f98ea and, from 101 on, of fd08bf64, or while fixing their findings,
 and `repro/run_all` takes those numbers. The ones that are still open are among the [known issues](../../docs/limits.md#known-issues).
 
 Three entries look across many of them: [what deletes data](../what-deletes-data.md), [the refused work](../refused-work.md) and [what the fixes cost](../what-the-fixes-cost.md).
@@ -183,3 +183,11 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 52: [Tests that raced with a busy machine](52-tests-that-race.md)
 - 53: [CI checked less than it seemed to](53-ci-checked-less.md)
 - [Half an hour at full load was called void](long-run-was-void.md)
+
+## Found at fd08bf64
+
+- 124: [A backup could not be restored if a nested field had `dynamic`](124-backup-of-nested-rule.md)
+- 126: [Deleting one snapshot freed the files of the others](126-empty-listing.md)
+- 133: [One document closed its index for good](133-one-document-closes-its-index.md)
+- 139: [A folder's failed sync was taken for success](139-failed-sync-of-a-folder.md)
+- 152: [One `_mget`, or two filtered `GET`s, ended a node](152-source-filters-end-a-node.md)
