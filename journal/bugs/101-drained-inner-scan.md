@@ -1,0 +1,13 @@
+# A large join repeated or lost rows
+
+Found by a model's independent test of fd08bf64.
+
+**How it showed.** `divided_left_join_repeats_rows.py` and `divided_join_loses_rows.py` gave a million rows, or 575,692, for 700,000.
+
+**The cause.** A task with a full reply drained any scan that began at cursors, also the one that reads what a join index declined. Those cursors passed for the task’s own.
+
+**The fix.** Only the input of a resumable task gets a `Chunk`. Any other scan or task that ends early, and a cursor that goes back, fails the query.
+
+**The test.** `RepeatedWorkTest` forces declines and full chunks. Its form for an inner join never reached the path, and was dropped.
+
+**The cost, and what is left.** No format changed. During an upgrade, an older node can still make the mistake. A newer coordinator then fails the query.
