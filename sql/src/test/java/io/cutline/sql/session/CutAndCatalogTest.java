@@ -85,16 +85,16 @@ class CutAndCatalogTest {
 
     @Test
     void aViewThatIsReadBeforeAnyIndexIsHeld() {
-        run(other, "CREATE VIEW rates AS SELECT 90 AS rate");
+        run(other, "CREATE VIEW rates AS VALUES (90)");
         run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
-        String first = planOf("TABLE rates");
-        run(other, "CREATE OR REPLACE VIEW rates AS SELECT 95 AS rate");
+        assertThat(planOf("TABLE rates")).startsWith("Values");
+        run(other, "CREATE OR REPLACE VIEW rates AS SELECT employees AS column1 FROM suppliers");
         node.clockChecks.add(CompletableFuture.completedFuture(false));
         run(session, "TABLE buyers");
 
-        assertThat(planOf("TABLE rates")).isEqualTo(first);
+        assertThat(planOf("TABLE rates")).startsWith("Values");
         run(session, "COMMIT");
-        assertThat(planOf("TABLE rates")).isNotEqualTo(first);
+        assertThat(planOf("TABLE rates")).contains("suppliers");
     }
 
     @Test
@@ -120,13 +120,13 @@ class CutAndCatalogTest {
 
     @Test
     void anIndexDoesNotTakeTheNameOfAViewThatWasRead() {
-        run(other, "CREATE VIEW rates AS SELECT 90 AS rate");
+        run(other, "CREATE VIEW rates AS VALUES (90)");
         run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
-        String first = planOf("TABLE rates");
+        assertThat(planOf("TABLE rates")).startsWith("Values");
         run(other, "DROP VIEW rates");
         node.create("rates", "a long");
         run(other, "TABLE rates");
 
-        assertThat(planOf("TABLE rates")).isEqualTo(first);
+        assertThat(planOf("TABLE rates")).startsWith("Values");
     }
 }
