@@ -71,6 +71,10 @@ final class PartialReplay implements ClosedLog.Entries {
                 .filter(expected -> mayHaveMet(expected, write.id(), old))
                 .isPresent();
         Numbers was = replayed.get(write.id());
+        if (condition.isPresent() && was != null && !met) {
+            // It was refused, and might match the row's new number by chance.
+            return;
+        }
         boolean inDoubt = old instanceof Lookup.Found
                 ? met && was != null && was.least() < was.most()
                 : !(write instanceof Write.Index index
