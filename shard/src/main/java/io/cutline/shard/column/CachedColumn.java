@@ -86,11 +86,21 @@ public final class CachedColumn {
 
     /** Builds it ahead of need. */
     void warm(boolean withPostings) {
+        if (hasTooManyElements()) {
+            return;
+        }
         if (withPostings) {
             postings(source.rows());
         } else if (!field.column().type().isArray()) {
             load(source.rows());
         }
+    }
+
+    /** A segment's documents are bounded, but their elements are not. So many are scanned, and never sorted or built ahead of need. */
+    private boolean hasTooManyElements() {
+        return field.column().isNested()
+                && PartColumns.isLarge(source)
+                && (long) WORKING_BYTES_PER_ROW * source.rows() > cache.budgetBytes() / 2;
     }
 
     public boolean hasPostings() {
@@ -177,7 +187,7 @@ public final class CachedColumn {
 
     /** Postings for at least the first {@code rows} rows, or null if this text has no codes, or the cache is too small to keep them. */
     public Postings postings(int rows) {
-        if (cache.isAside() && PartColumns.isLarge(source)) {
+        if ((cache.isAside() && PartColumns.isLarge(source)) || hasTooManyElements()) {
             return null;
         }
         touch();

@@ -3,6 +3,8 @@ package io.cutline.shard.column;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
@@ -46,6 +48,21 @@ class ColumnCacheTest {
             new Random(0).longs(upTo - into.size()).forEach(into::add);
             return true;
         }
+    }
+
+    @Test
+    void elementsThatCannotBeSortedInTheCacheAreScannedAndNeverWarmed() {
+        Column nested = new Mapping.Field("lines.n", FieldType.LONG)
+                .within(List.of("lines"))
+                .column();
+        Rows elements = new Rows();
+        elements.sealed = true;
+        CachedColumn column = new CachedColumn(cache, cache.field(new UUID(1, 1), nested), elements);
+        column.warm(true);
+        column.warm(false);
+        assertThat(column.cachedRows()).isZero();
+        assertThat(column.postings(ROWS)).isNull();
+        assertThat(column.codes(ROWS).size()).isEqualTo(ROWS);
     }
 
     /** A build may be waiting for that very turn. */
