@@ -53,6 +53,12 @@ record SearchMeanings(String name, String mappings, List<String> values, List<St
                         .asking("{'term': {'f': 1.10}}")
                         .asking("{'bool': {'must_not': {'term': {'f': 'a'}}, 'minimum_should_match': 1}}")
                         .asking("{'bool': {'filter': {'term': {'f': 'a'}}, 'minimum_should_match': 1}}"),
+                of(
+                                "addresses",
+                                "'ip'",
+                                "'10.0.0.1' '::ffff:10.0.0.1' '0:0:0:0:0000:FFFF:0a00:0001' '::10.0.0.1' '::ffff:a00:0' '10.0.0.2'")
+                        .asking("{'term': {'f': '10.0.0.1'}}")
+                        .asking("{'terms': {'f': ['10.0.0.0', '10.0.0.2']}}"),
                 dynamic("month", "'2024-03'"),
                 dynamic("comma", "'2024-03-01T10:00:00,123Z'"),
                 dynamic("region", "'2024-03-01T10:00:00Europe/Paris'"),

@@ -47,7 +47,9 @@ final class Comparisons {
             throw Options.unsupported("a pattern as a term of [_index]", "use a [wildcard] query");
         }
         Optional<Precision> precision = Precision.of(field);
-        if (precision.isPresent() && !terms.isEmpty()) {
+        if (field.mapped().type() == FieldType.IP) {
+            return Addresses.isAnyOf(field, terms);
+        } else if (precision.isPresent() && !terms.isEmpty()) {
             return roundsToAnyOf(field, terms, precision.get());
         }
         return switch (field.kind()) {
