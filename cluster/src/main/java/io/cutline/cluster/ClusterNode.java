@@ -180,7 +180,6 @@ public final class ClusterNode implements AutoCloseable {
                         discovery,
                         new ReplicaCalls(transport),
                         storedStates,
-                        histories,
                         config.writeLease(),
                         config.tls().isPresent()),
                 new ReplicaCalls(transport),

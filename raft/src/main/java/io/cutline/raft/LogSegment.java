@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,8 +71,7 @@ record LogSegment(Path file, long start, OptionalLong end) {
     }
 
     Contents read(Consumer<LogEntryProto> onEntry) throws IOException {
-        FileBytes readable = FileBytes.of(file);
-        byte[] bytes = readable.bytes();
+        byte[] bytes = Files.readAllBytes(file);
         List<Machine.Position> entries = new ArrayList<>();
         int offset = 0;
         if (Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER)) {
@@ -79,9 +79,6 @@ record LogSegment(Path file, long start, OptionalLong end) {
             for (int size; (size = readEntry(bytes, offset, entries, onEntry)) > 0; ) {
                 offset += size;
             }
-        }
-        if (readable.flaw().isPresent()) {
-            return new Contents(entries, offset, true, true);
         }
         boolean damaged = !isBlank(bytes, offset, bytes.length);
         return new Contents(entries, offset, damaged, damaged && !mayBeTorn(bytes, offset));
@@ -92,7 +89,7 @@ record LogSegment(Path file, long start, OptionalLong end) {
      * written, so no later sync would put them on the disk.
      */
     void rewriteAfter(long index, FileChannel channel) throws IOException {
-        byte[] bytes = FileBytes.allOf(file);
+        byte[] bytes = Files.readAllBytes(file);
         List<Machine.Position> entries = new ArrayList<>();
         int from = 0;
         int end = HEADER.length;

@@ -1,7 +1,6 @@
 package io.cutline.net.state;
 
 import io.cutline.core.wire.Added;
-import io.cutline.core.wire.Since;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +16,6 @@ import java.util.stream.Stream;
  * @param abandoned nodes of a target that was given up. They may have become voters, so they keep their replicas until the
  *     move ends
  * @param started false until it has had a leader. Before that it holds no write
- * @param generation rises with each plan for it, and so tells two attempts at one move apart
  */
 public record GroupInfo(
         UUID id,
@@ -28,8 +26,7 @@ public record GroupInfo(
         List<String> abandoned,
         Learners learners,
         boolean started,
-        Rescue rescue,
-        @Since(8) @Added(tag = 0) long generation) {
+        Rescue rescue) {
     /** More voters would slow every write, and a recovery election waits for all of them. */
     public static final int MAX_VOTERS = 3;
 
@@ -52,20 +49,6 @@ public record GroupInfo(
 
         private static final Comparator<Rescue> BY_AGE =
                 Comparator.comparingInt(Rescue::number).thenComparingInt(Rescue::returnsToOne);
-    }
-
-    /** A group that is as it was first planned. */
-    public GroupInfo(
-            UUID id,
-            int firstShard,
-            int shardCount,
-            List<String> members,
-            List<String> target,
-            List<String> abandoned,
-            Learners learners,
-            boolean started,
-            Rescue rescue) {
-        this(id, firstShard, shardCount, members, target, abandoned, learners, started, rescue, 0);
     }
 
     /** A started group. */
@@ -178,16 +161,7 @@ public record GroupInfo(
     /** This group, started and at rest on these nodes. */
     public GroupInfo settledOn(List<String> nodes) {
         return new GroupInfo(
-                        id,
-                        firstShard,
-                        shardCount,
-                        nodes,
-                        nodes,
-                        List.of(),
-                        learners.promoted(nodes),
-                        true,
-                        rescue,
-                        generation)
+                        id, firstShard, shardCount, nodes, nodes, List.of(), learners.promoted(nodes), true, rescue)
                 .excusedIf(rescue.excused());
     }
 
@@ -202,8 +176,7 @@ public record GroupInfo(
     }
 
     private GroupInfo with(Rescue marked) {
-        return new GroupInfo(
-                id, firstShard, shardCount, members, target, abandoned, learners, started, marked, generation);
+        return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, learners, started, marked);
     }
 
     /** Learners may hold writes that the survivors lack, so they are dropped with the other replicas. */
@@ -221,8 +194,7 @@ public record GroupInfo(
                 List.of(),
                 Learners.NONE,
                 true,
-                new Rescue(number, survivors, false, 0, false),
-                generation);
+                new Rescue(number, survivors, false, 0, false));
     }
 
     public GroupInfo salvagedOn(String node) {
@@ -235,24 +207,10 @@ public record GroupInfo(
                 .filter(node -> !members.contains(node) && !nodes.contains(node))
                 .toList();
         return new GroupInfo(
-                id,
-                firstShard,
-                shardCount,
-                members,
-                nodes,
-                left,
-                learners.promoting(nodes),
-                started,
-                rescue,
-                generation);
+                id, firstShard, shardCount, members, nodes, left, learners.promoting(nodes), started, rescue);
     }
 
     public GroupInfo withLearners(Learners changed) {
-        return new GroupInfo(
-                id, firstShard, shardCount, members, target, abandoned, changed, started, rescue, generation);
-    }
-
-    GroupInfo inGeneration(long next) {
-        return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, learners, started, rescue, next);
+        return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, changed, started, rescue);
     }
 }

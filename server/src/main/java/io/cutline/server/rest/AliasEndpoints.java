@@ -11,7 +11,6 @@ import io.cutline.net.state.AliasWrites;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
-import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -68,7 +67,7 @@ public final class AliasEndpoints {
 
     /** A filter or a routing would change answers, and is refused. */
     private static Optional<AliasWrites> addition(ObjectNode options) {
-        Json.allowOnly(Harmless.OF_AN_ALIAS.strip(options), "an alias", WRITE_INDEX);
+        Json.allowOnly(options, "an alias", WRITE_INDEX, "is_hidden");
         if (!options.hasNonNull(WRITE_INDEX)) {
             return Optional.of(AliasWrites.IF_ALONE);
         }

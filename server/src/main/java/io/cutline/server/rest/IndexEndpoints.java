@@ -100,12 +100,8 @@ public final class IndexEndpoints {
     private Reply delete(Request request) {
         String name = request.segment("index");
         try {
-            admin.deleteIndex(name, () -> {
-                        namedCuts.findThoseOf(name).join();
-                        // After a pause, the end of a connection is read a moment later than its request.
-                        request.client().requirePresent();
-                    })
-                    .join();
+            namedCuts.findThoseOf(name).join();
+            admin.deleteIndex(name).join();
         } catch (CompletionException e) {
             if (CutlineException.of(e).code() != ErrorCode.INDEX_NOT_FOUND) {
                 throw e;

@@ -12,29 +12,25 @@ import java.util.UUID;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
-import org.apache.lucene.util.IOUtils;
 
 /** What is sound of a closed shard's last commit. No file is changed in place, so the folder may be of links to the original's. */
 public record Remnant(Path folder, UUID index) {
-    /** Whether it has every write up to this number, and is damaged only in what it keeps for pins, or in one copy of its commit. */
-    public boolean lacksNoDocuments(long leastSeqNo) throws IOException {
+    /** Whether it has every write up to this number, and is damaged only in what it keeps for pins. */
+    public boolean lacksOnlyArchives(long leastSeqNo) throws IOException {
         try (ShardFiles files = open()) {
-            SegmentInfos segments = DamagedCommit.read(files);
-            CommitData commit = CommitData.from(segments.getUserData());
+            CommitData commit = CommitData.from(files.verifyNewest().getUserData());
             return commit.progress().maxSeqNo() >= leastSeqNo
-                    && files.areSound(segments.files(false))
-                    && (!files.areSound(List.of(segments.getSegmentsFileName()))
-                            || !damagedAmong(Archives.Listing.decode(commit.pins(), index), files)
-                                    .isEmpty());
+                    && !damagedAmong(Archives.Listing.decode(commit.pins(), index), files)
+                            .isEmpty();
         } catch (CorruptIndexException _) {
             return false;
         }
     }
 
-    /** Mends the commit. Drops the damaged archives, and the pins that see any of their rows. */
+    /** Drops the damaged archives, and the pins that see any of their rows. */
     public void dropDamagedArchives() throws IOException {
         try (ShardFiles files = open()) {
-            SegmentInfos commit = mendCommit(files);
+            SegmentInfos commit = files.readNewest();
             Archives.Listing old = Archives.Listing.decode(CommitData.pinsIn(commit.getUserData()), index);
             List<Archive> damaged = damagedAmong(old, files);
             if (damaged.isEmpty()) {
@@ -62,9 +58,9 @@ public record Remnant(Path folder, UUID index) {
     public long dropDamagedSegments() throws IOException {
         long seqNo;
         try (ShardFiles files = open()) {
-            SegmentInfos commit = mendCommit(files);
+            SegmentInfos commit = files.readNewest();
             for (SegmentCommitInfo segment : List.copyOf(commit.asList())) {
-                if (!files.areSound(segment.files())) {
+                if (!areSound(segment.files(), files)) {
                     commit.remove(segment);
                 }
             }
@@ -84,30 +80,20 @@ public record Remnant(Path folder, UUID index) {
     private static List<Archive> damagedAmong(Archives.Listing listing, ShardFiles files) throws IOException {
         List<Archive> damaged = new ArrayList<>();
         for (Archive archive : listing.archives()) {
-            if (!files.areSound(archive.files())) {
+            if (!areSound(archive.files(), files)) {
                 damaged.add(archive);
             }
         }
         return damaged;
     }
 
-    /** The index of the last log entry that the commit holds. */
-    public long logIndex() throws IOException {
-        try (ShardFiles files = open()) {
-            return CommitData.from(DamagedCommit.read(files).getUserData())
-                    .progress()
-                    .logIndex();
+    private static boolean areSound(Collection<String> names, ShardFiles files) throws IOException {
+        try {
+            files.verify(names);
+            return true;
+        } catch (CorruptIndexException _) {
+            return false;
         }
-    }
-
-    private static SegmentInfos mendCommit(ShardFiles files) throws IOException {
-        SegmentInfos commit = DamagedCommit.read(files);
-        String name = commit.getSegmentsFileName();
-        if (!files.areSound(List.of(name))) {
-            IOUtils.deleteFilesIgnoringExceptions(files, name);
-            commit.commit(files);
-        }
-        return commit;
     }
 
     private ShardFiles open() throws IOException {

@@ -151,9 +151,4 @@ final class PreparedQuery implements Prepared {
     public boolean isEmpty() {
         return false;
     }
-
-    @Override
-    public boolean isQuery() {
-        return true;
-    }
 }
