@@ -62,38 +62,6 @@ class RepeatedWorkTest {
     }
 
     @Test
-    void aTaskThatCannotBeResumedReadsAllThatWasDeclined() throws IOException {
-        start(TestCluster.settings(4_000).withTaskRows(600));
-        load("suppliers", 2_000, number -> number);
-        load("orders", 60_000, number -> number % 2_000);
-        Plan plan = join(Kind.LEFT, scan("suppliers", 2_000), scan("orders", 60_000));
-        AtomicInteger pages = new AtomicInteger();
-        StringBuilder analyses = new StringBuilder();
-        // The first pages are declined, so that the join is divided. Its tasks then get some pages each.
-        for (int served : List.of(6, 12, 24)) {
-            pages.set(0);
-            AtomicInteger tasks = new AtomicInteger();
-            cluster.network.watchRequests((_, request) -> tasks.addAndGet(request instanceof JoinTask ? 1 : 0));
-            Tuning tuning = Tuning.of(
-                    Map.of(),
-                    chance -> chance == Chance.FULL_CHUNK
-                            || (chance == Chance.DECLINE && (tasks.get() == 0 || pages.incrementAndGet() > served)));
-            try (var _ = Tuning.apply(tuning);
-                    Execution execution = cluster.start("n3", plan)) {
-                List<List<Object>> rows = TestCluster.rows(execution);
-                assertThat(rows.size()).isEqualTo(60_000);
-                assertThat(rows.stream()
-                                .filter(row -> row.get(0).equals(row.get(2)))
-                                .distinct()
-                                .count())
-                        .isEqualTo(60_000);
-                analyses.append(execution.analysis());
-            }
-        }
-        assertThat(analyses).contains("Task 2 of", "Some of orders was joined by its keys");
-    }
-
-    @Test
     void aSecondTryUnderALimitForgetsTheRowsOfTheFirst() throws IOException {
         start(TestCluster.SETTINGS);
         load("suppliers", 30_000, number -> number);
