@@ -13,4 +13,4 @@ repositories all used it, and so does Lucene's own commit, through `syncMetaData
 
 **Cost.** A data folder or repository needs a file system that can sync folders.
 
-**Left.** The syncs inside Ratis were not examined.
+**Left.** The syncs inside Ratis were not examined. By reading, `DataFolder.vouch` and `ReplicaFolder.noteLeaving` skip the sync when they are tried again.

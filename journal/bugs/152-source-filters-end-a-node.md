@@ -17,3 +17,6 @@ at each level. Neither was charged to the pool.
 **Cost.** None.
 
 **Left.** The time to filter still grows with a document's keys times the length of their path, where a pattern has a star in its middle.
+
+**Attacked.** A model's independent test showed that this work outlives its client. After five abandoned `GET`s of an odd document of 2 MB with
+`_source_excludes=*secret*`, the node was busy 20 s later, and a plain `GET` of it got 429. That is open, and has no test.

@@ -186,8 +186,15 @@ Every wait has an end, and a query keeps its cut while it waits.
 
 ## Found at fd08bf64
 
+- 101: [A large join repeated or lost rows](101-drained-inner-scan.md)
+- 102: [A join with LIMIT gave rows twice](102-second-try-repeats-rows.md)
+- 111: [A sorted input lost its order](111-sorted-input.md)
 - 124: [A backup could not be restored if a nested field had `dynamic`](124-backup-of-nested-rule.md)
 - 126: [Deleting one snapshot freed the files of the others](126-empty-listing.md)
 - 133: [One document closed its index for good](133-one-document-closes-its-index.md)
 - 139: [A folder's failed sync was taken for success](139-failed-sync-of-a-folder.md)
+- 151: [A filter on a nested field ended nodes, and again at every start](151-nested-rows-end-nodes.md)
 - 152: [One `_mget`, or two filtered `GET`s, ended a node](152-source-filters-end-a-node.md)
+- 154: [All values of two bytes had one hash](154-two-byte-values.md)
+
+[More fixes are written and held back](../held-back-fixes.md).
