@@ -196,5 +196,7 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 151: [A filter on a nested field ended nodes, and again at every start](151-nested-rows-end-nodes.md)
 - 152: [One `_mget`, or two filtered `GET`s, ended a node](152-source-filters-end-a-node.md)
 - 154: [All values of two bytes had one hash](154-two-byte-values.md)
+- 181: [A page gets 409 at the id of a cut with two names](181-two-names-of-one-cut.md)
+- 182: [A user who is made again keeps the old password](182-remade-user.md)
 
 [More fixes are written and held back](../held-back-fixes.md).
