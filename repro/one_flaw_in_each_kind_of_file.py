@@ -22,9 +22,9 @@ MAY_LOSE = {
     "restored-log": {LAST},
     "checkpoint": set(),
     "kept": set(),
-    "new-segment": {FLUSHED, LOGGED, LAST},
-    "old-segment": {REWRITTEN, LOGGED, LAST},
-    "commit": set(WRITES),
+    "new-segment": {FLUSHED},
+    "old-segment": {REWRITTEN},
+    "commit": set(),
     "old-folder": {LOGGED, LAST},
 }
 wrong: list[str] = []

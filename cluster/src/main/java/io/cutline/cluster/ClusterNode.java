@@ -180,6 +180,7 @@ public final class ClusterNode implements AutoCloseable {
                         discovery,
                         new ReplicaCalls(transport),
                         storedStates,
+                        histories,
                         config.writeLease(),
                         config.tls().isPresent()),
                 new ReplicaCalls(transport),

@@ -94,6 +94,11 @@ record NodeDuties(
         stored.enter(plan);
     }
 
+    @Override
+    public void enterAlone(LossPlan plan) throws IOException {
+        histories.enterAlone(plan);
+    }
+
     /** The next start goes by the roster, so that must say that this node is to be the only voter before its log can. */
     private boolean isAwaited(Roster roster, ClusterState state) {
         return state.metadata().moving()

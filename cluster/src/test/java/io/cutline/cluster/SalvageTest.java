@@ -7,10 +7,17 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
+import io.cutline.shard.Lookup;
+import io.cutline.shard.Version;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
@@ -19,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an accepted loss keeps of damaged files. A checkpoint has 20 documents, and the log 10 more, each in an entry of its own. */
 @Execution(CONCURRENT)
@@ -30,7 +38,9 @@ class SalvageTest {
         MARK,
         CHECKPOINT,
         SHARD,
-        SHARD_AND_THE_START_OF_THE_LOG
+        SHARD_AND_THE_START_OF_THE_LOG,
+        MISSING_COMMIT_AND_THE_START_OF_THE_LOG,
+        UNREADABLE_CHECKPOINT
     }
 
     @TempDir
@@ -76,7 +86,15 @@ class SalvageTest {
             case SHARD_AND_THE_START_OF_THE_LOG -> {
                 inflict(Damage.SHARD, folder);
                 dropStartOfLog(folder);
-                return inSecondShard(0, 30);
+            }
+            case UNREADABLE_CHECKPOINT -> {
+                // A folder opens, and then every read of it fails.
+                Files.delete(folder.resolve("shards/checkpoint"));
+                Files.createDirectory(folder.resolve("shards/checkpoint"));
+            }
+            case MISSING_COMMIT_AND_THE_START_OF_THE_LOG -> {
+                Files.delete(fileIn(folder.resolve("shards/shard-0"), "segments_"));
+                dropStartOfLog(folder);
             }
         }
         return damage == Damage.ENTRY ? 25 : 30;
@@ -106,6 +124,57 @@ class SalvageTest {
             acceptLoss(cluster.start(0), 1);
             assertThat(cluster.count("a")).isEqualTo(30 + inSecondShard(30, 40));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_0.cfs", "_0.si"})
+    void aDamagedSegmentCostsNoOtherSegmentAndNoLoggedWrite(String file) throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 0);
+            cluster.write("a", 5);
+            cluster.node(0).data().checkpointNow().join();
+            cluster.stop(0);
+            cluster.start(0).awaitGreen();
+            cluster.write("a", 5);
+            cluster.node(0).data().checkpointNow().join();
+            // The first takes a number, and in the replay it does not.
+            send(cluster, new Write.Delete("d0", Optional.empty()));
+            send(cluster, new Write.Delete("d5", Optional.empty()));
+            Version put = ((WriteResult.Applied) send(cluster, new Write.Create("new", source(1)))).version();
+            Optional<Write.Expected> seen = Optional.of(new Write.Expected(put.seqNo(), put.term()));
+            send(cluster, new Write.Index("new", source(2), seen));
+            assertThat(send(cluster, new Write.Index("new", source(3), seen))).isInstanceOf(WriteResult.Failed.class);
+            assertThat(send(cluster, new Write.Create("d6", source(4)))).isInstanceOf(WriteResult.Failed.class);
+            Path shard = cluster.folder(0, cluster.groups("a").getFirst()).resolve("shards/shard-0");
+            cluster.crash(0);
+            Files.writeString(fileIn(shard, file), "no segment");
+            dropStartOfLog(shard.getParent().getParent());
+
+            acceptLoss(cluster.start(0), 1);
+            assertThat(cluster.count("a")).isEqualTo(5);
+            IndexInfo index = cluster.state().requireIndex("a");
+            Map.of("new", 2, "d6", 6)
+                    .forEach((id, n) -> assertThat(cluster.node(0)
+                                    .documents()
+                                    .get(index, id, _ -> {})
+                                    .join())
+                            .isInstanceOfSatisfying(
+                                    Lookup.Found.class,
+                                    found -> assertThat(found.source()).isEqualTo(source(n))));
+        }
+    }
+
+    private static byte[] source(int n) {
+        return ("{\"n\":" + n + "}").getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static WriteResult send(TestCluster cluster, Write write) {
+        return cluster.node(0)
+                .documents()
+                .write(cluster.state().requireIndex("a"), List.of(write))
+                .join()
+                .getFirst();
     }
 
     private static long inSecondShard(int from, int to) {

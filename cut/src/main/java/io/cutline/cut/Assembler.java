@@ -88,6 +88,9 @@ final class Assembler {
     /** When a round last got an answer that left it whole. */
     private long gotWholeNanos;
 
+    /** Of the metadata when the last cut was logged. Beside a slow disk, this node's catalog is behind that. */
+    private long postedVersion;
+
     private long ticks;
     private boolean posting;
 
@@ -120,7 +123,7 @@ final class Assembler {
             // The instant lies between the replies to this beat and the next beat, so that those two bracket it.
             lastInstant = Math.max(now + beatNanos * 4 / 5, lastInstant + 1);
             // Until it has caught up, its version could be below that of an earlier assembler's cuts.
-            unasked.addLast(new Round(lastInstant, caughtUp ? state.version() : 0));
+            unasked.addLast(new Round(lastInstant, Math.max(postedVersion, caughtUp ? state.version() : 0)));
             agreeOnLosses(state);
         }
         // A cluster that is forming has enough to do, and no cuts to make.
@@ -298,11 +301,14 @@ final class Assembler {
         metadataBlob
                 .post(term, ledger.toBytes())
                 .whenCompleteAsync(
-                        (_, failure) -> {
+                        (version, failure) -> {
                             posting = false;
                             if (failure == null) {
+                                postedVersion = version;
                                 branches.publish(
-                                        List.copyOf(catalog.state().nodes().keySet()), cut, round.instant());
+                                        List.copyOf(catalog.state().nodes().keySet()),
+                                        cut.postedIn(version),
+                                        round.instant());
                             }
                         },
                         scheduler);

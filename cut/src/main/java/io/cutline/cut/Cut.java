@@ -2,6 +2,7 @@ package io.cutline.cut;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.net.state.CutIds;
 import io.cutline.net.state.IndexInfo;
 import java.util.Arrays;
@@ -20,14 +21,20 @@ import java.util.UUID;
  * @param metadataVersion a version of the metadata from before the instant, whose aliases are the cut's. 0 if none is known
  * @param ancestors for each history that this cut's descends from, the last id that it is known to contain
  * @param name present if it is read by its pins, as a named cut is
+ * @param postedVersion a version of the metadata from after the instant, which maps every field of the cut's rows. 0 if none is known
  */
 public record Cut(
         long id,
         Map<UUID, Numbers> indices,
         @Added(tag = 1) long metadataVersion,
         @Added(tag = 6) List<Long> ancestors,
-        @Added(tag = 30) Optional<Name> name) {
+        @Added(tag = 30) Optional<Name> name,
+        @Since(8) @Added(tag = 31, skippable = true) long postedVersion) {
     public record Name(String text, UUID pin) {}
+
+    public Cut(long id, Map<UUID, Numbers> indices, long metadataVersion, List<Long> ancestors, Optional<Name> name) {
+        this(id, indices, metadataVersion, ancestors, name, 0);
+    }
 
     public Cut(long id, Map<UUID, Numbers> indices, long metadataVersion, List<Long> ancestors) {
         this(id, indices, metadataVersion, ancestors, Optional.empty());
@@ -44,6 +51,10 @@ public record Cut(
 
     Cut after(long version) {
         return new Cut(id, indices, version, ancestors);
+    }
+
+    Cut postedIn(long version) {
+        return new Cut(id, indices, metadataVersion, ancestors, name, version);
     }
 
     /** Whether that id can be compared with this cut's. */

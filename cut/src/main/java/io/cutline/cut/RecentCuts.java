@@ -86,7 +86,7 @@ final class RecentCuts {
                     ? before
                     : numbers;
         });
-        Cut kept = new Cut(cut.id(), shared, cut.metadataVersion(), cut.ancestors());
+        Cut kept = new Cut(cut.id(), shared, cut.metadataVersion(), cut.ancestors(), cut.name(), cut.postedVersion());
         newest = kept.id() > newest.id() ? kept : newest;
         entries.put(kept.id(), new Entry(new DatedCut(kept, dated.beforeNanos()), step));
     }

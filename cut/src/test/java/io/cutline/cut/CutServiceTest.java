@@ -191,6 +191,18 @@ class CutServiceTest {
     }
 
     @Test
+    void aCutNamesAStateFromAfterItsInstantThoughItsAssemblerLags() {
+        world.laggingStates.put("n0", world.state);
+        world.state = world.state.withVersion(world.state.version() + 1);
+
+        Cut cut = acquire(world.wanted(true, "a"), Duration.ofSeconds(1)).cut();
+
+        assertThat(cut.postedVersion()).isEqualTo(world.state.version());
+        assertThat(world.cuts("n1").recall(cut.id()).join().cut().postedVersion())
+                .isEqualTo(cut.postedVersion());
+    }
+
+    @Test
     void aNewAssemblerForgetsAnIndexOnlyOnceItKnowsThatItIsGone() {
         UUID b = world.state.requireIndex("b").uuid();
         world.laggingStates.put("n1", world.state.withoutIndex("b"));

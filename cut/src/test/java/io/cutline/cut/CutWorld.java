@@ -316,8 +316,8 @@ final class CutWorld {
             }
 
             @Override
-            public CompletableFuture<Void> post(long term, byte[] value) {
-                return replica.append(term, value).thenAccept(_ -> {});
+            public CompletableFuture<Long> post(long term, byte[] value) {
+                return replica.append(term, value).thenApply(_ -> state.version());
             }
 
             @Override

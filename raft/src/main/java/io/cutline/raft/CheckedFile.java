@@ -72,7 +72,7 @@ public final class CheckedFile {
         if (Files.notExists(file)) {
             return Optional.empty();
         }
-        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+        ByteBuffer bytes = ByteBuffer.wrap(FileBytes.allOf(file));
         if (bytes.remaining() < HEADER_BYTES) {
             throw new CorruptReplicaException(file + " is cut short", null);
         }

@@ -45,7 +45,7 @@ public final class CommitMark {
     }
 
     void load() throws IOException {
-        ByteBuffer bytes = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+        ByteBuffer bytes = ByteBuffer.wrap(Files.exists(file) ? FileBytes.allOf(file) : new byte[0]);
         found = bytes.remaining() == BYTES && bytes.getLong(0) == ~bytes.getLong(Long.BYTES);
         index = found ? bytes.getLong(0) : NONE;
     }

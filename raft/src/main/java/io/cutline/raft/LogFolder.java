@@ -278,7 +278,7 @@ final class LogFolder {
         if (contents.damaged()) {
             Path kept = root.resolve(
                     "torn-after-" + (segment.start() + contents.entries().size() - 1));
-            CheckedFile.replace(kept, Files.readAllBytes(segment.file()));
+            CheckedFile.replace(kept, FileBytes.allOf(segment.file()));
             LOG.warn(
                     "{} is torn after byte {}, and is cut there. It is kept as {}",
                     segment.file(),

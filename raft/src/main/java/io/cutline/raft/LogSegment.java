@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -71,7 +70,8 @@ record LogSegment(Path file, long start, OptionalLong end) {
     }
 
     Contents read(Consumer<LogEntryProto> onEntry) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
+        FileBytes readable = FileBytes.of(file);
+        byte[] bytes = readable.bytes();
         List<Machine.Position> entries = new ArrayList<>();
         int offset = 0;
         if (Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER)) {
@@ -79,6 +79,9 @@ record LogSegment(Path file, long start, OptionalLong end) {
             for (int size; (size = readEntry(bytes, offset, entries, onEntry)) > 0; ) {
                 offset += size;
             }
+        }
+        if (readable.flaw().isPresent()) {
+            return new Contents(entries, offset, true, true);
         }
         boolean damaged = !isBlank(bytes, offset, bytes.length);
         return new Contents(entries, offset, damaged, damaged && !mayBeTorn(bytes, offset));
@@ -89,7 +92,7 @@ record LogSegment(Path file, long start, OptionalLong end) {
      * written, so no later sync would put them on the disk.
      */
     void rewriteAfter(long index, FileChannel channel) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
+        byte[] bytes = FileBytes.allOf(file);
         List<Machine.Position> entries = new ArrayList<>();
         int from = 0;
         int end = HEADER.length;

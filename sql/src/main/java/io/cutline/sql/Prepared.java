@@ -22,6 +22,11 @@ public interface Prepared {
         return Optional.empty();
     }
 
+    /** Whether it answers with the rows of a query, so that its result can wait as a cursor. */
+    default boolean isQuery() {
+        return false;
+    }
+
     /** Whether the text held no statement at all. Running it does nothing. */
     boolean isEmpty();
 }

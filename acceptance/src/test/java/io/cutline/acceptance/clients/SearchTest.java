@@ -20,6 +20,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
 import org.opensearch.client.opensearch._types.FieldValue;
@@ -61,6 +62,67 @@ class SearchTest {
                         .boxed()
                         .flatMap(i -> twins.compare(i % 3 == 0 ? "*" : "0", random.search()).stream()))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("io.cutline.acceptance.clients.SearchMeanings#all")
+    void valuesMeanWhatTheyDoInOpenSearch(SearchMeanings meanings) {
+        assertThat(meanings.differences(rest, openSearch.rest())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"_template, layered-old", "_index_template, layered-new"})
+    void mappingsAreLaidOverTemplatesAsInOpenSearch(String endpoint, String index) {
+        String lower = """
+                'mappings': {'_meta': {'a': 1}, 'properties': {'k': {'type': 'keyword', 'ignore_above': 5}}, 'dynamic_templates': [
+                  {'same': {'match': 's*', 'mapping': {'type': 'keyword', 'ignore_above': 7}}},
+                  {'strings': {'match_mapping_type': 'string', 'mapping': {'type': 'keyword'}}}]}""";
+        String upper = """
+                {'mappings': {'_meta': {'b': 2}, 'properties': {'k': {'type': 'keyword'}}, 'dynamic_templates': [
+                  {'same': {'match': 's*', 'mapping': {'type': 'keyword'}}},
+                  {'amounts': {'match': '*_amount', 'mapping': {'type': 'double'}}}]}}""";
+        List<JsonNode> made = new ArrayList<>();
+        for (RestClient each : List.of(rest, openSearch.rest())) {
+            String parts = endpoint.equals("_template") ? lower : "'template': {" + lower + "}";
+            each.put("/" + endpoint + "/" + index, json("{'index_patterns': ['" + index + "'], " + parts + "}"))
+                    .require();
+            each.put("/" + index, json(upper)).require();
+            each.put("/" + index + "/_doc/1", json("{'code': 'A-B', 'sku': 'a', 'net_amount': 1, 'due_amount': '2'}"))
+                    .require();
+            made.add(each.get("/" + index + "/_mapping").require().path(index).path("mappings"));
+        }
+        for (String part : List.of("properties", "_meta", "dynamic_templates")) {
+            assertThat(made.getFirst().get(part)).isEqualTo(made.getLast().get(part));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            /unheard                                      | {'settings': {'index.hidden': true}}                           | [hidden]
+            /unheard                                      | {'aliases': {'unheard-of': {'is_hidden': true}}}               | [is_hidden]
+            /unheard                                      | {'settings': {'search.default_pipeline': 'mine'}}              | default_pipeline
+            /unheard                                      | {'settings': {'analysis.analyzer.standard.type': 'keyword'}}   | analyzer.standard
+            /unheard                                      | {'settings': {'routing.allocation.require.zone': 'eu'}}        | require.zone
+            /unheard                                      | {'settings': {'mapping.total_fields.limit': 10}}               | total_fields
+            /unheard                                      | {'settings': {'number_of_replicas': 0, 'auto_expand_replicas': '0-all'}} | auto_expand
+            /_template/unheard                            | {'index_patterns': 'unheard', 'settings': {'hidden': true}}    | [hidden]
+            /twin-0/_delete_by_query?preference=_shards:0 | {'query': {'match_none': {}}}                                  | [preference]
+            /twin-0/_delete_by_query                      | {'query': {'match_none': {}}, 'size': 1}                       | [max_docs]
+            /twin-*/_search?expand_wildcards=open,none    | {}                                                             | [expand_wildcards]
+            /twin-0/_search                               | {'query': {'prefix': {'k': {'value': 'a', 'rewrite': 'top_terms_1'}}}} | rewrite
+            """)
+    void refusesWhatItCannotSafelyIgnore(String path, String body, String reason) {
+        RestClient.Response refused = path.contains("twin") ? rest.post(path, json(body)) : rest.put(path, json(body));
+        assertThat(refused.body()).contains(reason);
+        assertThat(refused.status()).isEqualTo(400);
+    }
+
+    @Test
+    void aTemplateThatWasStoredWithSuchValuesStillCreatesIndices() {
+        rest.put("/_template/veteran?from_backup=true", json("""
+                {'index_patterns': 'veteran-*', 'settings': {'index': {'hidden': true}}, 'aliases': {'veterans': {'is_hidden': true}},
+                 'mappings': {'properties': {'k': {'type': 'keyword', 'split_queries_on_whitespace': true}}}}""")).require();
+        assertThat(rest.put("/veteran-1/_doc/1", "{}").status()).isEqualTo(201);
     }
 
     @Test

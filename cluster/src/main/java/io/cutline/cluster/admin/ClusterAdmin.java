@@ -10,6 +10,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.BootClock;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.AccessChange;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.AliasChange;
@@ -147,10 +148,20 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> deleteIndex(String name) {
+    public CompletableFuture<Void> deleteIndex(String name, Runnable first) {
+        Optional<UUID> known = metadata.state().index(name).map(IndexInfo::uuid);
+        first.run();
         return run(() -> {
             long deadlineNanos = System.nanoTime() + DELETE_LIMIT.toNanos();
-            long version = metadata.submit(new Command.DeleteIndex(name)).get();
+            ClusterState current = metadata.syncPatiently().get();
+            current.requireNoOtherIndex(name, known);
+            if (beingDeleted(current, name).isPresent()) {
+                awaitDeleted(name, current, deadlineNanos);
+                return;
+            }
+            Optional<UUID> meant =
+                    Optional.of(current.requireIndex(name).uuid()).filter(_ -> WireLevel.allows(8));
+            long version = metadata.submit(new Command.DeleteIndex(name, meant)).get();
             ClusterState state = metadata.state().version() >= version
                     ? metadata.state()
                     : metadata.syncPatiently().get();

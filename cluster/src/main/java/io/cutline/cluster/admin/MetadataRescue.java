@@ -2,7 +2,9 @@ package io.cutline.cluster.admin;
 
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.discovery.Stranger;
+import io.cutline.cluster.history.Histories;
 import io.cutline.cluster.history.StoredStates;
+import io.cutline.cluster.history.Turnstile;
 import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.meta.MetadataClient;
@@ -35,6 +37,7 @@ public record MetadataRescue(
         Discovery discovery,
         ReplicaCalls replicas,
         StoredStates storedStates,
+        Histories histories,
         Duration writeLease,
         boolean secured)
         implements ClusterAdmin.Action {
@@ -47,6 +50,34 @@ public record MetadataRescue(
 
     @Override
     public void run() throws InterruptedException, ExecutionException {
+        LossPlan plan;
+        ClusterState begun;
+        try (Turnstile.Turn _ = awaitTurn()) {
+            plan = force();
+            // Their leader records the loss before it answers anybody, so that needs neither this call nor this node.
+            begun = metadata.syncPatiently().get();
+        }
+        CompletableFuture<Void> suspended = suspendedEverywhere(begun);
+        awaitJoined(plan.present(), begun.version());
+        metadata.spread(begun.version()).get();
+        suspended.get();
+    }
+
+    /** Two that ask at once both give way, and chance then lets one go first. */
+    private Turnstile.Turn awaitTurn() throws InterruptedException {
+        long start = System.nanoTime();
+        do {
+            Optional<Turnstile.Turn> turn = histories.turnToOverride();
+            if (turn.isPresent()) {
+                return turn.get();
+            }
+            Thread.sleep(LOOK_EVERY.plusMillis(new SecureRandom().nextInt(1500)));
+        } while (System.nanoTime() - start < JOINING_LIMIT.toNanos());
+        throw ErrorCode.UNAVAILABLE.error(
+                "nothing was changed, since another override or a rejoin is under way. See the cluster's health");
+    }
+
+    private LossPlan force() throws InterruptedException, ExecutionException {
         GroupInfo group = ownVoters();
         Inquiry inquiry = new Inquiry(group);
         Survey survey = ClusterAdmin.awaitDecided(inquiry::look, _ -> List.of(group));
@@ -54,9 +85,11 @@ public record MetadataRescue(
         if (survey.leader(group).filter(node -> !inquiry.hasHalted(node)).isPresent()) {
             throw ErrorCode.BAD_REQUEST.error("the metadata has a leader, so there is no loss to accept");
         }
-        if (survivors.isEmpty()) {
+        if (survivors.isEmpty() && inquiry.newest.version() == 0) {
             throw ErrorCode.UNAVAILABLE.error(
-                    "none of ", group.hosts(), " answers with an intact replica of the metadata");
+                    "none of ",
+                    group.hosts(),
+                    " answers with an intact replica of the metadata, and no node in reach has stored its state");
         }
         RandomGenerator random = new SecureRandom();
         LossPlan plan = new LossPlan(
@@ -65,14 +98,13 @@ public record MetadataRescue(
                 List.copyOf(inquiry.summaries.keySet()),
                 inquiry.newest);
         LOG.warn("An operator accepts a loss of metadata. It goes on with {} of {}", survivors, group.hosts());
-        replicas.force(group.id(), survivors, Optional.of(plan), node -> survey.sighting(group, node))
-                .get();
-        // Their leader records the loss before it answers anybody, so that needs neither this call nor this node.
-        ClusterState begun = metadata.syncPatiently().get();
-        CompletableFuture<Void> suspended = suspendedEverywhere(begun);
-        awaitJoined(plan.present(), begun.version());
-        metadata.spread(begun.version()).get();
-        suspended.get();
+        if (survivors.isEmpty()) {
+            replicas.refound(group.id(), plan).get();
+        } else {
+            replicas.force(group.id(), survivors, Optional.of(plan), node -> survey.sighting(group, node))
+                    .get();
+        }
+        return plan;
     }
 
     /**

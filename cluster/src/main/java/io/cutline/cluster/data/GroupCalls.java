@@ -4,13 +4,16 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
+import io.cutline.net.state.LeaderTime;
 import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.ShardPins;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /** The calls that reach a group's replicas from any node. */
@@ -22,7 +25,14 @@ final class GroupCalls {
 
     sealed interface Leading {
         @Tag(0)
-        record Yes(long term, long appliedIndex) implements Leading {}
+        record Yes(
+                long term,
+                long appliedIndex,
+                @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now) implements Leading {
+            Yes(long term, long appliedIndex) {
+                this(term, appliedIndex, Optional.empty());
+            }
+        }
 
         @Tag(1)
         record No() implements Leading {}
@@ -33,8 +43,18 @@ final class GroupCalls {
      *
      * @param term it may take effect in this term only, so once a later leader is ready its fate is settled
      * @param afterIndex the log was committed this far before any attempt that may have arrived was sent
+     * @param expires a write is logged only before then, and its sender gives up only afterwards. Empty below wire level 8
      */
-    record Request(UUID group, long term, long afterIndex, Operation operation) {}
+    record Request(
+            UUID group,
+            long term,
+            long afterIndex,
+            Operation operation,
+            @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> expires) {
+        Request(UUID group, long term, long afterIndex, Operation operation) {
+            this(group, term, afterIndex, operation, Optional.empty());
+        }
+    }
 
     sealed interface Operation {
         @Tag(0)
@@ -77,9 +97,16 @@ final class GroupCalls {
 
     sealed interface Reply {
         @Tag(0)
-        record Done(Result result, long appliedIndex) implements Reply {}
+        record Done(
+                Result result,
+                long appliedIndex,
+                @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now) implements Reply {
+            Done(Result result, long appliedIndex) {
+                this(result, appliedIndex, Optional.empty());
+            }
+        }
 
-        /** This attempt had no effect, as the replica does not lead in that term. */
+        /** This attempt had no effect, as the replica does not lead in that term, or the attempt has expired. Ask who leads. */
         @Tag(1)
         record NotLeader() implements Reply {}
 

@@ -10,6 +10,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Codec;
+import io.cutline.net.state.LeaderTime;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.NotAppended;
 import io.cutline.raft.RaftReplica;
@@ -19,6 +20,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +52,16 @@ final class GroupLeader {
     private long submittedTerm;
 
     /** Makes the entries of {@code submittedTerm}. Each term has its own, so no request rides in another term's entry. */
-    private Batcher<Operation.Apply, Reply> entries;
+    private Batcher<Taken, Reply> entries;
+
+    /** Held from the look at the clock until the entry has its place, or a pause between them would let a later write pass. */
+    private final Object appending = new Object();
+
+    private record Taken(Operation.Apply apply, Optional<LeaderTime> expires) {
+        boolean isLiveAt(LeaderTime now) {
+            return expires.map(now::isBefore).orElse(true);
+        }
+    }
 
     GroupLeader(
             LeaderLog raft,
@@ -67,12 +79,16 @@ final class GroupLeader {
         entries = entriesOf(submittedTerm);
     }
 
-    private Batcher<Operation.Apply, Reply> entriesOf(long term) {
+    private Batcher<Taken, Reply> entriesOf(long term) {
         return new Batcher<>(
                 scheduler,
                 MOST_WAIT_FOR_ENTRY,
                 () -> timeline.timings().entrySpacing(),
-                applies -> append(term, applies));
+                taken -> appendLive(term, taken));
+    }
+
+    private LeaderTime now(long term) {
+        return new LeaderTime(term, scheduler.nanoTime());
     }
 
     boolean isShortOfSpace() {
@@ -82,7 +98,7 @@ final class GroupLeader {
     GroupCalls.Leading leading() {
         RaftReplica.Status status = raft.status();
         return status.role() == RaftReplica.Role.LEADER
-                ? new GroupCalls.Leading.Yes(status.term(), status.appliedIndex())
+                ? new GroupCalls.Leading.Yes(status.term(), status.appliedIndex(), Optional.of(now(status.term())))
                 : new GroupCalls.Leading.No();
     }
 
@@ -167,7 +183,7 @@ final class GroupLeader {
                 .thenCombine(
                         raft.confirmLeadership(term),
                         (_, stillLeads) -> stillLeads
-                                ? new Reply.Done(read, raft.status().appliedIndex())
+                                ? new Reply.Done(read, raft.status().appliedIndex(), Optional.of(now(term)))
                                 : new Reply.NotLeader());
     }
 
@@ -189,21 +205,22 @@ final class GroupLeader {
             case Recall.Applied(Outcome outcome)
             when outcome.position().term() > request.term() -> CompletableFuture.completedFuture(new Reply.NotLeader());
             case Recall.Applied(Outcome outcome) ->
-                timeline.reveal(outcome.note()).thenApply(_ -> done(outcome));
+                timeline.reveal(outcome.note()).thenApply(_ -> done(request.term(), outcome));
             case Recall.Forgotten _ ->
                 CompletableFuture.completedFuture(
                         new Reply.Forgotten(raft.status().appliedIndex()));
-            case Recall.NotApplied _ -> submit(apply);
+            case Recall.NotApplied _ -> submit(new Taken(apply, request.expires()));
         };
     }
 
-    private CompletableFuture<Reply> submit(Operation.Apply apply) {
-        Batcher<Operation.Apply, Reply> ofItsTerm = entries;
+    private CompletableFuture<Reply> submit(Taken taken) {
+        Operation.Apply apply = taken.apply();
+        Batcher<Taken, Reply> ofItsTerm = entries;
         CompletableFuture<Reply> reply = gate.admit(apply, machine).thenCompose(verdict -> switch (verdict) {
             case WriteGate.Verdict.Refused(ErrorCode code, String reason) ->
                 CompletableFuture.completedFuture(new Reply.Refused(code, reason));
             case WriteGate.Verdict.Admitted(Runnable leave) ->
-                ofItsTerm.add(apply, apply.bytes()).whenComplete((_, _) -> leave.run());
+                ofItsTerm.add(taken, apply.bytes()).whenComplete((_, _) -> leave.run());
         });
         UUID id = apply.id();
         submitted.put(id, reply);
@@ -218,6 +235,26 @@ final class GroupLeader {
                 .copy();
     }
 
+    /** Leaves out the requests that have expired, since their senders may have told their clients that they failed. */
+    private CompletableFuture<List<Reply>> appendLive(long term, List<Taken> taken) {
+        LeaderTime now;
+        CompletableFuture<List<Reply>> logged;
+        synchronized (appending) {
+            now = now(term);
+            List<Operation.Apply> live = taken.stream()
+                    .filter(each -> each.isLiveAt(now))
+                    .map(Taken::apply)
+                    .toList();
+            logged = live.isEmpty() ? CompletableFuture.completedFuture(List.of()) : append(term, live);
+        }
+        return logged.thenApply(ofLive -> {
+            Iterator<Reply> next = ofLive.iterator();
+            List<Reply> replies = new ArrayList<>();
+            taken.forEach(each -> replies.add(each.isLiveAt(now) ? next.next() : new Reply.NotLeader()));
+            return replies;
+        });
+    }
+
     private CompletableFuture<List<Reply>> append(long term, List<Operation.Apply> applies) {
         Optional<Mapping> mapping =
                 Optional.of(mappingFor(applies)).filter(next -> next.isNewerThan(machine.mapping()));
@@ -225,7 +262,7 @@ final class GroupLeader {
                 .map(apply -> new WriteEntry.Part(apply.id(), apply.shards()))
                 .toList();
         byte[] entry = Codec.of(WriteEntry.class).encode(new WriteEntry(wallClock.millis(), mapping, parts));
-        return raft.submit(term, entry).thenCompose(applied -> acknowledge((List<?>) applied));
+        return raft.submit(term, entry).thenCompose(applied -> acknowledge(term, (List<?>) applied));
     }
 
     /**
@@ -239,14 +276,15 @@ final class GroupLeader {
     }
 
     /** The parts of an entry share a note, and so a hold. */
-    private CompletableFuture<List<Reply>> acknowledge(List<?> applied) {
+    private CompletableFuture<List<Reply>> acknowledge(long term, List<?> applied) {
         List<Outcome> outcomes = applied.stream().map(Outcome.class::cast).toList();
         return timeline.reveal(outcomes.getFirst().note())
-                .thenApply(_ -> outcomes.stream().map(GroupLeader::done).toList());
+                .thenApply(_ ->
+                        outcomes.stream().map(outcome -> done(term, outcome)).toList());
     }
 
-    private static Reply done(Outcome outcome) {
+    private Reply done(long term, Outcome outcome) {
         return new Reply.Done(
-                new Result.Written(outcome.results()), outcome.position().index());
+                new Result.Written(outcome.results()), outcome.position().index(), Optional.of(now(term)));
     }
 }

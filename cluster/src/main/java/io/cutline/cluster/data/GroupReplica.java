@@ -82,8 +82,8 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
     }
 
     /** What it has applied. */
-    public Remains remains(boolean everyShard) {
-        return new Remains(machine.lineage().recent(), everyShard);
+    public Remains remains(boolean everyShard, boolean everyTerm) {
+        return new Remains(everyTerm ? machine.lineage() : machine.lineage().recent(), everyShard);
     }
 
     GroupCalls.Leading leading() {

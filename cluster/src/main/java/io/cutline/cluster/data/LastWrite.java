@@ -16,10 +16,15 @@ public final class LastWrite {
 
     /** By the files in the replica's folder, committed or not. Changes nothing. */
     public static Optional<Machine.Position> in(Path folder, UUID group) throws IOException {
-        Optional<Machine.Position> logged = new ClosedLog(ReplicaFolder.logOfShardsIn(folder), group).lastSubmitted();
-        return Stream.concat(logged.stream(), GroupFiles.Checkpoint.readIn(folder).map(LastWrite::of).stream())
+        Optional<GroupFiles.Checkpoint> checkpoint = GroupFiles.Checkpoint.readIn(GroupMachine.shardsIn(folder));
+        return Stream.concat(inLogOf(folder, group).stream(), checkpoint.map(LastWrite::of).stream())
                 .filter(position -> position.index() >= 0)
                 .max(Comparator.naturalOrder());
+    }
+
+    /** Empty also for a replica that was filled with files, and has taken no write since. */
+    public static Optional<Machine.Position> inLogOf(Path folder, UUID group) throws IOException {
+        return new ClosedLog(ReplicaFolder.logOfShardsIn(folder), group).lastSubmitted();
     }
 
     private static Machine.Position of(GroupFiles.Checkpoint checkpoint) {

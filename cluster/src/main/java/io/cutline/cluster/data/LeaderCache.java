@@ -7,6 +7,7 @@ import io.cutline.net.health.Peer;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Relays;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.LeaderTime;
 import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.HashMap;
@@ -38,8 +39,12 @@ final class LeaderCache {
     /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
     private static final Duration OVERLOADED_GAP = Duration.ofMillis(200);
 
-    /** A node that said that it led in this term, and had applied the log this far. */
-    record Leader(String node, long term, long appliedIndex) {}
+    /** A node that said that it led in this term, and had applied the log this far. It tells no time below wire level 8. */
+    record Leader(String node, long term, long appliedIndex, Optional<LeaderTime.Heard> time) {
+        Leader havingApplied(long index) {
+            return new Leader(node, term, index, time);
+        }
+    }
 
     private record Waiter(long term, Runnable wake) {}
 
@@ -68,10 +73,14 @@ final class LeaderCache {
     }
 
     /** Notes a reply to a write or a read. Whatever else waits for that leader has no reason to look for another. */
-    void answered(UUID group, Leader leader) {
-        heard(group, leader);
+    void answered(UUID group, Leader leader, GroupCalls.Reply.Done reply) {
+        heard(group, new Leader(leader.node(), leader.term(), reply.appliedIndex(), justHeard(reply.now())));
         ofQuietLeaders.waiting.remove(group);
         ofAnsweringLeaders.waiting.remove(group);
+    }
+
+    private Optional<LeaderTime.Heard> justHeard(Optional<LeaderTime> said) {
+        return said.map(time -> new LeaderTime.Heard(time, scheduler.nanoTime()));
     }
 
     private void heard(UUID group, Leader leader) {
@@ -179,8 +188,10 @@ final class LeaderCache {
                                 // A failure may be a relay's, which the next poll goes round.
                                 gapNanos =
                                         failure == null ? gapAfter(scheduler.nanoTime() - now) : UNANSWERED_GAP_NANOS;
-                                if (reply instanceof GroupCalls.Leading.Yes(long term, long appliedIndex)) {
-                                    heard(group, new Leader(node, term, appliedIndex));
+                                if (reply instanceof GroupCalls.Leading.Yes yes) {
+                                    heard(
+                                            group,
+                                            new Leader(node, yes.term(), yes.appliedIndex(), justHeard(yes.now())));
                                 }
                             },
                             scheduler);

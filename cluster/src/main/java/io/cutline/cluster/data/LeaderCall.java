@@ -7,7 +7,6 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.net.relay.Relays;
 import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import java.time.Duration;
@@ -21,7 +20,8 @@ import java.util.concurrent.CompletableFuture;
  * Brings one operation to its group's leader, through any failover.
  *
  * <p>Sending a write again is safe. Each attempt names one term, a leader takes an id once in its term, and a later
- * leader has applied all that earlier terms ever will, so it knows whether the write took effect.
+ * leader has applied all that earlier terms ever will, so it knows whether the write took effect. Each attempt expires before
+ * the call gives up for want of an answer, so a write that has failed is logged before any that is sent afterwards, or never.
  */
 final class LeaderCall {
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(20);
@@ -67,14 +67,8 @@ final class LeaderCall {
         Optional<Leader> leader = context.leaders().of(group.id());
         Optional<GroupInfo> placement = placement();
         if (placement.isEmpty()) {
-            ClusterState state = context.catalog().state();
-            if (unansweredAfter.isEmpty()
-                    && state.index(index.name()).isEmpty()
-                    && !state.deletions().containsKey(index.name())) {
-                result.completeExceptionally(ErrorCode.INDEX_NOT_FOUND.error("no such index [", index.name(), "]"));
-            } else {
-                giveUp("its index was deleted or replaced");
-            }
+            // Never "no such index": the client's name may mean another by now, or a template may make one.
+            giveUp("its index was deleted or replaced");
         } else if (context.catalog()
                 .state()
                 .index(index.name())
@@ -95,7 +89,12 @@ final class LeaderCall {
 
     private void send(Leader leader) {
         long afterIndex = unansweredAfter.orElse(leader.appliedIndex());
-        GroupCalls.Request request = new GroupCalls.Request(group.id(), leader.term(), afterIndex, operation);
+        GroupCalls.Request request = new GroupCalls.Request(
+                group.id(),
+                leader.term(),
+                afterIndex,
+                operation,
+                leader.time().map(time -> time.passedBy(deadlineNanos)));
         CompletableFuture<Reply> call = context.relays().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
         watch(leader, call);
         Runnable stopWaiting = context.leaders().whenSucceeded(group.id(), leader, () -> call.cancel(false));
@@ -124,9 +123,9 @@ final class LeaderCall {
 
     private void onReply(Leader leader, Reply reply) {
         switch (reply) {
-            case Reply.Done(GroupCalls.Result value, long appliedIndex) -> {
-                context.leaders().answered(group.id(), new Leader(leader.node(), leader.term(), appliedIndex));
-                result.complete(value);
+            case Reply.Done done -> {
+                context.leaders().answered(group.id(), leader, done);
+                result.complete(done.result());
             }
             case Reply.NotLeader _ -> {
                 context.leaders().doubt(group.id(), leader);
@@ -139,7 +138,7 @@ final class LeaderCall {
                 retry(reason);
             }
             case Reply.Forgotten(long appliedIndex)
-            when unansweredAfter.isEmpty() -> send(new Leader(leader.node(), leader.term(), appliedIndex));
+            when unansweredAfter.isEmpty() -> send(leader.havingApplied(appliedIndex));
             case Reply.Forgotten _ ->
                 giveUp("its leader changed, and the new one cannot tell whether the write was applied");
             case Reply.Refused(ErrorCode code, String reason)

@@ -87,31 +87,46 @@ public final class Salvage {
         }
         for (int shard = group.firstShard(); group.holds(shard); shard++) {
             if (!plan.everyShard() && !plan.sound().contains(shard)) {
-                // Without the earlier documents, the replay has let in writes that were refused.
+                // That replay began from nothing, and so has let in writes that were refused.
                 IOUtils.rm(GroupFiles.shardIn(shards, shard));
-                reached.seqNos()[shard - group.firstShard()] = copySoundSegments(folder, into, shard);
+                reached.seqNos()[shard - group.firstShard()] =
+                        replayOverSoundSegments(folder, into, shard, plan.from());
             }
         }
         long term = Math.max(
                 RaftReplica.firstTermOf(index.epoch()), reached.position().term() + RaftReplica.TERMS_SKIPPED_BY_FORCE);
         Position start = new Position(term, lastIndex + 1);
-        new GroupFiles.Checkpoint(start, reached.mapping(), reached.seqNos(), Optional.of(reached.knownLineage()))
-                .writeIn(shards);
+        // A copy that lacks documents must not pass for one that contains a replica which has them.
+        Lineage lineage = plan.everyShard() ? reached.knownLineage() : Lineage.unknownThrough(start);
+        new GroupFiles.Checkpoint(start, reached.mapping(), reached.seqNos(), Optional.of(lineage)).writeIn(shards);
         log(into).beginAfter(start, List.of(self));
     }
 
     /** Gives the copy's last sequence number. */
+    private long replayOverSoundSegments(Path folder, Path into, int number, GroupFiles.Checkpoint from)
+            throws IOException {
+        long held = copySoundSegments(folder, into, number);
+        try (Shard shard = opener.open(Files.createDirectories(Seed.shardIn(into, number)), number)) {
+            log(folder).replayAfter(from.position(), new PartialReplay(shard, number, from.mapping(), held));
+            shard.commit();
+            return shard.maxSeqNo();
+        }
+    }
+
+    /** Gives the index of the last log entry that they were made of. */
     private long copySoundSegments(Path folder, Path into, int shard) throws IOException {
         try {
-            long seqNo = link(folder, into, shard).dropDamagedSegments();
+            Remnant remnant = link(folder, into, shard);
+            long logIndex = remnant.logIndex();
+            long seqNo = remnant.dropDamagedSegments();
             if (isSound(Seed.shardIn(into, shard), shard, seqNo)) {
                 LOG.warn("Shard {} of index [{}] is damaged, and keeps its sound segments", shard, index.name());
-                return seqNo;
+                return logIndex;
             }
         } catch (CorruptIndexException e) {
             LOG.warn("Cannot list the segments of a shard: {}", e.getMessage());
         }
-        LOG.warn("Shard {} of index [{}] is damaged, and goes on empty", shard, index.name());
+        LOG.warn("Shard {} of index [{}] is damaged, and keeps only what its log has", shard, index.name());
         IOUtils.rm(Seed.shardIn(into, shard));
         return -1;
     }
@@ -131,7 +146,7 @@ public final class Salvage {
         }
         for (int shard : damaged) {
             int place = shard - group.firstShard();
-            if (new Remnant(Seed.shardIn(folder, shard), index.uuid()).lacksOnlyArchives(from.seqNos()[place])) {
+            if (new Remnant(Seed.shardIn(folder, shard), index.uuid()).lacksNoDocuments(from.seqNos()[place])) {
                 sound.add(shard);
             } else {
                 from.seqNos()[place] = -1;

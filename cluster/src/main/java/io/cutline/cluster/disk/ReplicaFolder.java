@@ -97,8 +97,16 @@ public final class ReplicaFolder {
         return path.resolve(mark.name());
     }
 
-    /** Makes way for a new replica. If files are aside already, they are kept: these never caught up with them. */
+    /** The replica that was set aside for this one, which need not exist. */
+    public ReplicaFolder aside() {
+        return new ReplicaFolder(aside, aside, forgotten, left, trash);
+    }
+
+    /** Makes way for a new replica. If files are aside already, they are kept, and a blank that never caught up with them is not. */
     public void setAside() throws IOException {
+        if (Files.exists(aside) && has(Mark.WHOLE)) {
+            aside().keepAsForgotten();
+        }
         if (Files.exists(aside)) {
             discard(path);
         } else {

@@ -1,24 +1,30 @@
 package io.cutline.cluster.history;
 
+import io.cutline.cluster.data.Holdings;
 import io.cutline.cluster.data.LastWrite;
 import io.cutline.cluster.data.Lineage;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.discovery.Stranger;
 import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.Roster;
+import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.Doubt;
+import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.transport.NettyTransport;
 import io.cutline.raft.recovery.Machine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -46,10 +52,7 @@ public final class Histories implements AutoCloseable {
 
     record Write(long history, UUID group, Machine.Position position) {}
 
-    /** These two go by address, since calls by name do not pass between histories. This one gives a state that a quorum has just confirmed. */
-    private static final Rpc<Rpc.Empty, ClusterState> CURRENT =
-            Rpc.of("history.current", Rpc.Lane.CONTROL, Rpc.Empty.class, ClusterState.class);
-
+    /** By address, since calls by name do not pass between histories. */
     private static final Rpc<Write, Boolean> HAS = Rpc.of("history.has", Rpc.Lane.CONTROL, Write.class, Boolean.class);
 
     private final NodeInfo self;
@@ -58,6 +61,7 @@ public final class Histories implements AutoCloseable {
     private final StoredState stored;
     private final MetadataClient client;
     private final DataFolder folder;
+    private final Turnstile turnstile;
     private final ThreadScheduler thread = new ThreadScheduler("histories");
     private volatile String objection = UNJUDGED;
 
@@ -78,7 +82,7 @@ public final class Histories implements AutoCloseable {
         this.folder = folder;
         // An override must reach the nodes that are no voters, also when none has had a leader since it started.
         stored.newest().nodes().values().forEach(node -> transport.learnIfUnknown(node.name(), node.transport()));
-        transport.serve(CURRENT, (_, _) -> client.sync());
+        turnstile = new Turnstile(self.transport(), transport, stored::isCrossing, client::sync);
         transport.serve(
                 HAS,
                 (_, write) -> CompletableFuture.completedFuture(
@@ -129,7 +133,7 @@ public final class Histories implements AutoCloseable {
 
     private ClusterState currentStateOf(Stranger stranger) {
         ClusterState state = transport
-                .callAddress(stranger.address(), CURRENT, Rpc.Empty.INSTANCE, CALL_TIMEOUT)
+                .callAddress(stranger.address(), Turnstile.CURRENT, Rpc.Empty.INSTANCE, CALL_TIMEOUT)
                 .join();
         if (!Roster.of(state).sharesHistoryWith(stranger.roster())) {
             throw ErrorCode.VERSION_CONFLICT.error("node ", stranger.name(), " has changed its history: look again");
@@ -145,9 +149,13 @@ public final class Histories implements AutoCloseable {
 
     /** A write that is only logged here may have been committed elsewhere, so it counts. */
     private boolean haveWritesOf(UUID group, ClusterState theirs) {
+        ReplicaFolder replica = folder.replica(group);
         Optional<Machine.Position> last;
         try {
-            last = LastWrite.in(folder.replica(group).path(), group);
+            if (replica.aside().has(ReplicaFolder.Mark.WHOLE) || Holdings.lacksFiles(replica, group)) {
+                return false;
+            }
+            last = LastWrite.in(replica.path(), group);
         } catch (IOException unreadable) {
             return false;
         }
@@ -172,13 +180,46 @@ public final class Histories implements AutoCloseable {
     public CompletableFuture<Boolean> rejoin() {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    try {
-                        return abandonFor(currentStateOf(onlyOtherHistory()));
+                    Stranger other = onlyOtherHistory();
+                    try (Turnstile.Turn _ = turnToJoin(other)) {
+                        return abandonFor(currentStateOf(other));
                     } catch (IOException e) {
                         throw ErrorCode.UNAVAILABLE.error("cannot record the change of history: ", e.getMessage());
                     }
                 },
                 thread);
+    }
+
+    /** A voter that has left that history counts in its quorum until it stops, so that history may be about to end. */
+    private Turnstile.Turn turnToJoin(Stranger other) {
+        return turnstile
+                .tryAmong(discovery.strangers().stream()
+                        .filter(stranger -> stranger.roster().sharesHistoryWith(other.roster()))
+                        .map(Stranger::address)
+                        .toList())
+                .orElseThrow(() -> ErrorCode.VERSION_CONFLICT.error(
+                        "nothing was changed, since this node or one in the other history is already changing sides. ",
+                        "Start any node that has stopped, and see the health"));
+    }
+
+    /** For an override. Empty if any node in reach is changing its history. */
+    public Optional<Turnstile.Turn> turnToOverride() {
+        Map<String, String> addresses = new TreeMap<>();
+        discovery.roster().ifPresent(roster -> addresses.putAll(roster.addresses()));
+        stored.newest().nodes().values().forEach(node -> addresses.put(node.name(), node.transport()));
+        discovery.strangers().forEach(stranger -> addresses.put(stranger.name(), stranger.address()));
+        addresses.remove(self.name());
+        return turnstile.tryAmong(addresses.values());
+    }
+
+    /** Enters the plan's history as its only voter. The roster outranks every state from before the override. */
+    public void enterAlone(LossPlan plan) throws IOException {
+        GroupInfo alone = discovery
+                .roster()
+                .orElseThrow()
+                .group()
+                .rescuedOn(List.of(self.name()), plan.era().number());
+        stored.enter(plan, new Roster(plan.era().start(), alone, Map.of(self.name(), self.transport())));
     }
 
     private Stranger onlyOtherHistory() {
@@ -224,12 +265,14 @@ public final class Histories implements AutoCloseable {
                                 .formatted(self.name(), successors, objection, self.http())));
     }
 
-    /** No node can join a history that has no leader, so that side does not name the command. */
+    /** No node can join a history that has no leader, so that side does not name the command. Nor does one that is itself told to move. */
     private Doubt doubtAbout(Stranger other) {
         String text = "node " + other.name()
                 + " is in another history of the metadata, and may hold what this one lacks: see its own health";
         String advice =
-                client.leader().isPresent() ? ". To drop that, run: cutline admin rejoin --http " + other.http() : "";
+                client.leader().isPresent() && !names(discovery.successors()).contains(other.name())
+                        ? ". To drop that, run: cutline admin rejoin --http " + other.http()
+                        : "";
         return new Doubt(text + advice, false, Optional.of(other.name()));
     }
 

@@ -137,16 +137,17 @@ public final class StoredState implements StateKeeper, AutoCloseable {
 
     /** For a survivor that is about to be forced. From here on it hears nothing from the voters that were given up. */
     public void enter(LossPlan plan) throws IOException {
+        enter(plan, discovery.roster().orElseThrow());
+    }
+
+    void enter(LossPlan plan, Roster roster) throws IOException {
         if (!beginCrossing(() -> true)) {
             throw ErrorCode.VERSION_CONFLICT.error("this node is joining another history of the metadata");
         }
         try {
             newest = new Contents(newest(), Optional.of(plan), Optional.empty());
             write();
-            discovery.enter(discovery
-                    .roster()
-                    .orElseThrow()
-                    .inHistory(plan.newest().history().path(), plan.history()));
+            discovery.enter(roster.inHistory(plan.newest().history().path(), plan.history()));
         } finally {
             endCrossing();
         }
@@ -216,6 +217,10 @@ public final class StoredState implements StateKeeper, AutoCloseable {
         boolean begun = !crossing && condition.getAsBoolean();
         crossing = crossing || begun;
         return begun;
+    }
+
+    synchronized boolean isCrossing() {
+        return crossing;
     }
 
     private synchronized void endCrossing() {

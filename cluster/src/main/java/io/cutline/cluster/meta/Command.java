@@ -7,6 +7,7 @@ import io.cutline.core.data.DynamicTemplate;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.net.state.AccessChange;
 import io.cutline.net.state.AliasChange;
@@ -113,11 +114,23 @@ public sealed interface Command {
         }
     }
 
-    /** Begins a deletion, unless one is under way. */
+    /**
+     * Begins a deletion, unless one is under way.
+     *
+     * @param meant the only index that it may delete. Empty below wire level 8
+     */
     @Tag(5)
-    record DeleteIndex(String index) implements Command {
+    record DeleteIndex(
+            String index, @Since(8) @Added(tag = 0) Optional<UUID> meant) implements Command {
+        public DeleteIndex(String index) {
+            this(index, Optional.empty());
+        }
+
         @Override
         public ClusterState applyTo(ClusterState state) {
+            if (meant.isPresent()) {
+                state.requireNoOtherIndex(index, meant);
+            }
             state.index(index).ifPresent(doomed -> NamedCut.requireNoneOf(doomed, state));
             return state.deletions().containsKey(index)
                     ? state

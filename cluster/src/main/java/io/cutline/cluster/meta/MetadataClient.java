@@ -9,6 +9,7 @@ import io.cutline.core.wire.Codec;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.Deletion;
+import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.OtherClocks;
@@ -51,6 +52,7 @@ public final class MetadataClient implements Catalog {
     private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
+    private final FormerNames formerNames = new FormerNames();
     private final StateKeeper keeper;
     private final OtherClocks otherClocks;
     private final Lease lease;
@@ -161,6 +163,11 @@ public final class MetadataClient implements Catalog {
     }
 
     @Override
+    public FormerNames formerNames() {
+        return formerNames;
+    }
+
+    @Override
     public OtherClocks otherClocks() {
         return otherClocks;
     }
@@ -223,7 +230,7 @@ public final class MetadataClient implements Catalog {
         return reply.thenApply(outcome -> outcome.map(MetadataClient::versionOf));
     }
 
-    private static long versionOf(MetadataMachine.Outcome outcome) {
+    static long versionOf(MetadataMachine.Outcome outcome) {
         return switch (outcome) {
             case MetadataMachine.Done(long version) -> version;
             case MetadataMachine.Refused(ErrorCode code, String message) -> throw code.error(message);
@@ -419,6 +426,7 @@ public final class MetadataClient implements Catalog {
 
     private void adopt(MetadataCalls.Stamp stamp, ClusterState next) {
         if (next.version() > state().version()) {
+            formerNames.note(state(), next);
             versionedState = new VersionedState(stamp, next);
             listeners.forEach(listener -> listener.accept(next));
             NodeInfo listed = next.nodes().get(self.name());

@@ -7,6 +7,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.Holder;
@@ -331,7 +332,10 @@ final class MetadataLeader {
                 change.from().id(),
                 change.from().readers(),
                 change.to().planned()));
-        return new Command.ChangeGroups(changes);
+        return new Command.ChangeGroups(
+                WireLevel.allows(8)
+                        ? changes.stream().map(GroupChange::asNewPlan).toList()
+                        : changes);
     }
 
     /**

@@ -204,9 +204,9 @@ public final class MetadataService implements MetadataBlob {
     }
 
     @Override
-    public CompletableFuture<Void> post(long term, byte[] value) {
+    public CompletableFuture<Long> post(long term, byte[] value) {
         return replica.map(open ->
-                        open.submit(term, new MetadataMachine.Post(value)).thenRun(() -> {}))
+                        open.submit(term, new MetadataMachine.Post(value)).thenApply(MetadataClient::versionOf))
                 .orElseGet(() -> CompletableFuture.failedFuture(MetadataLeader.deposed()));
     }
 }

@@ -1,11 +1,14 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.data.GroupReplica;
+import io.cutline.cluster.data.Holdings;
 import io.cutline.cluster.data.Remains;
 import io.cutline.cluster.data.Seed;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.meta.LossPlan;
+import io.cutline.cluster.meta.MetadataSalvage;
 import io.cutline.core.ErrorCode;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +53,9 @@ final class ManagedReplica {
     private volatile String trouble = "";
     /** Of files that are damaged, or ahead of their group. */
     private volatile Optional<Remains> remains = Optional.empty();
+
+    /** Present from when an override finds no intact replica of the metadata, until this one has been made afresh. */
+    private volatile Optional<LossPlan> refounding = Optional.empty();
 
     private CompletableFuture<?> toldOfLoss = CompletableFuture.completedFuture(null);
     private Duration backoff = LOOK_EVERY;
@@ -89,13 +96,16 @@ final class ManagedReplica {
         }
     }
 
-    private void discard() throws IOException {
+    private void discard() throws IOException, InterruptedException {
         ClusterState state = context.metadata().state();
         if (!listing().isDeletedIn(state)) {
             noteLeaving();
         }
-        if (folder.has(Mark.WHOLE) && mayBeTheOnlyCopy(state)) {
-            keepAsForgotten();
+        if (mayBeTheOnlyCopy(folder.aside(), state)) {
+            keepAsForgotten(folder.aside());
+        }
+        if (mayBeTheOnlyCopy(folder, state)) {
+            keepAsForgotten(folder);
         } else {
             LOG.info("Deleting the replica of group {}", id);
         }
@@ -112,13 +122,16 @@ final class ManagedReplica {
     }
 
     /** @param state one that does not list this replica */
-    private boolean mayBeTheOnlyCopy(ClusterState state) {
-        Listing listing = listing();
-        return !listing.isDeletedIn(state)
+    private boolean mayBeTheOnlyCopy(ReplicaFolder files, ClusterState state) throws InterruptedException {
+        Listing listing = new Listing(id, context.self(), files);
+        Optional<GroupInfo> group =
+                state.groups().filter(listed -> listed.id().equals(id)).findAny();
+        return files.has(Mark.WHOLE)
+                && !listing.isDeletedIn(state)
                 && (damaged
                         || listing.mayBeForgottenBy(state)
                         || isOfUnknownPast(listing, state)
-                        || state.groups().anyMatch(group -> group.id().equals(id) && isAheadOfPeers(group)));
+                        || (group.isPresent() && isAheadOfPeers(files, group.get())));
     }
 
     /** An older build left no stamp. So a replica that is found on disk without one may be of any group that had a leader. */
@@ -130,19 +143,48 @@ final class ManagedReplica {
     }
 
     /** As after an accepted loss, or when the metadata has forgotten a move. Peers that do not answer count as behind. */
-    private boolean isAheadOfPeers(GroupInfo group) {
-        long committed = CommitMark.of(log(group));
-        return !new PeerReports(
-                        group, context.peers().askPeers(group.voterHosts(), id).join())
-                .reach(committed);
+    private boolean isAheadOfPeers(ReplicaFolder files, GroupInfo group) throws InterruptedException {
+        long committed = CommitMark.of(ReplicaFolder.logIn(files.path(), group));
+        Supplier<PeerReports> ask = () -> new PeerReports(
+                group, context.peers().askPeers(group.voterHosts(), id).join());
+        if (group.shardCount() == 0) {
+            return !ask.get().reach(committed);
+        }
+        // The mark trails what was acknowledged. Raft keeps such writes, unless it has gone on without this copy of
+        // them.
+        boolean wasGivenUp = !files.path().equals(folder.path()) || predatesRescue(group) || files.has(Mark.AHEAD);
+        Holdings holdings;
+        try {
+            holdings = Holdings.in(
+                    files.path(), id, wasGivenUp || committed == CommitMark.NONE ? Long.MAX_VALUE : committed);
+        } catch (IOException unknown) {
+            return true;
+        }
+        long start = System.nanoTime();
+        PeerReports peers = ask.get();
+        while (!peers.contain(holdings)
+                && peers.areAboutToApply(holdings.lastIndex())
+                && System.nanoTime() - start < LONGEST_BACKOFF.toNanos()) {
+            Thread.sleep(LOOK_EVERY);
+            peers = ask.get();
+        }
+        return !peers.contain(holdings) || !peers.reach(committed);
     }
 
-    private void keepAsForgotten() throws IOException {
+    /** For when the replica has caught up with its group, which may itself have lost what the files that were set aside hold. */
+    private void disposeOfAside(GroupInfo group) throws IOException, InterruptedException {
+        if (group.shardCount() > 0 && folder.aside().has(Mark.WHOLE) && isAheadOfPeers(folder.aside(), group)) {
+            keepAsForgotten(folder.aside());
+        }
+        folder.deleteAside();
+    }
+
+    private void keepAsForgotten(ReplicaFolder files) throws IOException {
         LOG.warn(
                 "The cluster goes on without this node's replica of group {}. That may be the only copy of some writes, so it"
                         + " is kept in {} until you delete it",
                 id,
-                folder.keepAsForgotten());
+                files.keepAsForgotten());
     }
 
     private Listing listing() {
@@ -153,6 +195,12 @@ final class ManagedReplica {
     private void keep(ReplicaAssignment assignment) throws InterruptedException {
         long start = System.nanoTime();
         try {
+            if (refounding.isPresent()) {
+                if (!assignment.group().members().equals(List.of(context.self()))) {
+                    return;
+                }
+                salvageMetadata(assignment.group(), refounding.get());
+            }
             if (awaitsSalvage(assignment.group())) {
                 salvage(assignment);
             }
@@ -172,7 +220,7 @@ final class ManagedReplica {
                     open = Optional.empty();
                 }
             }
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | InternalError e) {
             boolean ranWell = System.nanoTime() - start > LONGEST_BACKOFF.toNanos();
             backoff = ranWell ? LOOK_EVERY : Collections.min(List.of(backoff.multipliedBy(2), LONGEST_BACKOFF));
             if (e instanceof CorruptReplicaException) {
@@ -212,6 +260,27 @@ final class ManagedReplica {
         });
         whole = true;
         damaged = false;
+    }
+
+    private void salvageMetadata(GroupInfo group, LossPlan plan) throws IOException {
+        folder.replace(Mark.begunAfter(plan.era().number()), draft -> {
+            MetadataSalvage.copy(folder.path(), draft.path(), group, plan, context.self());
+            draft.set(Mark.WHOLE, true);
+        });
+        whole = true;
+        damaged = false;
+        refounding = Optional.empty();
+    }
+
+    /** Makes this the metadata's only replica, once it is assigned as that. */
+    void refound(LossPlan plan) {
+        refounding = Optional.of(plan);
+        orders.wake();
+    }
+
+    /** Why it cannot go on from its own files, if so. */
+    Optional<String> flaw() {
+        return Optional.of(trouble).filter(why -> !why.isEmpty() && (damaged || !whole));
     }
 
     private void noteFailure(Throwable failure) {
@@ -289,8 +358,8 @@ final class ManagedReplica {
         }
         if (folder.exists() && isOutgrown(group)) {
             keepOutgrown();
-        } else if (folder.has(Mark.WHOLE) && outdated && (damaged || isAheadOfPeers(group))) {
-            keepAsForgotten();
+        } else if (folder.has(Mark.WHOLE) && outdated && (damaged || isAheadOfPeers(folder, group))) {
+            keepAsForgotten(folder);
         } else if (folder.exists() && (damaged || outdated)) {
             LOG.warn(
                     "Setting aside the {} replica of group {}, to rebuild it from a peer",
@@ -396,7 +465,10 @@ final class ManagedReplica {
         while (orders.current() instanceof ReplicaCommands.Keep(ReplicaAssignment assignment)) {
             GroupInfo group = assignment.group();
             boolean logIsAlone = replica.raft().status().members().equals(self);
-            if (predatesRescue(group) || awaitsSalvage(group) || (logIsAlone && isOutgrown(group))) {
+            if (refounding.isPresent()
+                    || predatesRescue(group)
+                    || awaitsSalvage(group)
+                    || (logIsAlone && isOutgrown(group))) {
                 return;
             }
             replica.throwIfFailed();
@@ -414,7 +486,7 @@ final class ManagedReplica {
             if (!damaged && replica.hasJoined(group, context.self())) {
                 admitted = true;
                 markWhole();
-                folder.deleteAside();
+                disposeOfAside(group);
                 resumed = resumed.isDone() ? context.starts().resume(group) : resumed;
             }
             if (damaged) {
@@ -444,7 +516,7 @@ final class ManagedReplica {
         open.ifPresent(replica -> {
             try {
                 replica.replica().verify();
-            } catch (IOException | RuntimeException e) {
+            } catch (IOException | RuntimeException | InternalError e) {
                 // Anything else, such as the replica closing meanwhile, is no sign of damage.
                 if (e instanceof CorruptReplicaException && open.equals(Optional.of(replica))) {
                     noteFailure(e);
@@ -453,7 +525,8 @@ final class ManagedReplica {
         });
     }
 
-    CompletableFuture<ReplicaReport> report() {
+    /** @param everyTerm whether to give all of its lineage, and not only the recent terms */
+    CompletableFuture<ReplicaReport> report(boolean everyTerm) {
         return open.map(replica -> replica.report().thenApply(Optional::of))
                 .orElse(CompletableFuture.completedFuture(Optional.empty()))
                 .thenApply(running -> new ReplicaReport(
@@ -461,13 +534,13 @@ final class ManagedReplica {
                         running,
                         retire.isDone(),
                         trouble,
-                        remains(),
+                        remains(everyTerm),
                         open.filter(replica -> !replica.replica().isCleared()).isPresent()));
     }
 
-    private Optional<Remains> remains() {
+    private Optional<Remains> remains(boolean everyTerm) {
         return whole && open.map(OpenReplica::replica).orElse(null) instanceof GroupReplica replica
-                ? Optional.of(replica.remains(!damaged))
+                ? Optional.of(replica.remains(!damaged, everyTerm))
                 : remains;
     }
 

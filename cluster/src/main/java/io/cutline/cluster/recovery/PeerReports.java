@@ -1,5 +1,6 @@
 package io.cutline.cluster.recovery;
 
+import io.cutline.cluster.data.Holdings;
 import io.cutline.net.state.GroupInfo;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,27 @@ record PeerReports(GroupInfo group, Map<String, ReplicaReport> byNode) {
         return !group.members().contains(node)
                 && byNode.containsKey(node)
                 && byNode.get(node).running().filter(peer -> reaches(peer, 0)).isPresent();
+    }
+
+    /** Whether a sound one of them has applied every write among these. */
+    boolean contain(Holdings holdings) {
+        return byNode.keySet().stream()
+                .filter(this::isSound)
+                .map(byNode::get)
+                .anyMatch(report -> report.remains()
+                        .filter(theirs -> holdings.areIn(
+                                theirs.lineage(),
+                                report.running().orElseThrow().status().appliedIndex()))
+                        .isPresent());
+    }
+
+    /** Whether one of them has logged an entry at this index, and may soon show which. */
+    boolean areAboutToApply(long index) {
+        return byNode.values().stream()
+                .anyMatch(report -> report.running()
+                        .filter(peer ->
+                                reaches(peer, index) && (peer.status().appliedIndex() < index || !report.intact()))
+                        .isPresent());
     }
 
     /** Whether any of their logs goes that far. */

@@ -84,6 +84,15 @@ public final class ReplicaCalls {
         return forceWhereSelfIs.apply(false).thenCompose(_ -> forceWhereSelfIs.apply(true));
     }
 
+    /** With no survivor, makes this node the metadata's only voter, with a replica that begins from the plan's state. */
+    public CompletableFuture<Rpc.Empty> refound(UUID metadata, LossPlan plan) {
+        return transport.call(
+                transport.self(),
+                FORCE,
+                new Force(metadata, List.of(), Optional.empty(), Optional.of(plan)),
+                FORCE_TIMEOUT);
+    }
+
     /** The answers of those nodes that give one in good time. */
     public <Q, R> CompletableFuture<Map<String, R>> gather(Collection<String> nodes, Rpc<Q, R> rpc, Q request) {
         Map<String, R> answers = new ConcurrentSkipListMap<>();

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,6 +71,9 @@ public final class ReplicaManager implements AutoCloseable {
 
         /** Called just before its replica of the metadata is forced. */
         void enter(LossPlan plan) throws IOException;
+
+        /** Likewise, and makes this node the metadata's only voter. */
+        void enterAlone(LossPlan plan) throws IOException;
     }
 
     private final Context context;
@@ -95,7 +99,7 @@ public final class ReplicaManager implements AutoCloseable {
         this.folder = folder;
         this.duties = duties;
         transport.serve(ReplicaCalls.NODE, (_, _) -> report());
-        transport.serve(ReplicaCalls.REPLICA, (_, group) -> require(group).report());
+        transport.serve(ReplicaCalls.REPLICA, (_, group) -> require(group).report(true));
         transport.serve(ReplicaCalls.FORCE, (_, force) -> force(force).thenApply(_ -> Rpc.Empty.INSTANCE));
         metadata.listen(_ -> reconciler.execute(this::reconcile));
         reconciler.repeat(() -> health.timings().lookEvery(), this::reconcile);
@@ -104,12 +108,39 @@ public final class ReplicaManager implements AutoCloseable {
 
     private CompletableFuture<Void> force(ReplicaCalls.Force force) {
         Optional<LossPlan> plan = force.plan();
+        if (force.survivors().isEmpty()) {
+            return CompletableFuture.runAsync(() -> refound(force.group(), plan.orElseThrow()), reconciler);
+        }
         long leastTerm = plan.map(known -> known.era().start()).orElse(0L);
         return require(force.group()).force(force.survivors(), leastTerm, force.seen(), () -> {
             if (plan.isPresent()) {
                 duties.enter(plan.get());
             }
         });
+    }
+
+    private synchronized void refound(UUID metadata, LossPlan plan) {
+        try {
+            duties.enterAlone(plan);
+        } catch (IOException e) {
+            throw ErrorCode.UNAVAILABLE.error("cannot record the change of history: ", e.getMessage());
+        }
+        replica(metadata).refound(plan);
+        reconcile();
+    }
+
+    /** With no leader, health has no state by which to tell of the metadata's replicas. */
+    private List<Doubt> doubts() {
+        Stream<Doubt> ofMetadata = applied.replicas().values().stream()
+                .map(ReplicaAssignment::group)
+                .filter(group ->
+                        group.shardCount() == 0 && context.metadata().leader().isEmpty())
+                .flatMap(group -> Optional.ofNullable(replicas.get(group.id())).flatMap(ManagedReplica::flaw).stream())
+                .map(flaw -> Doubt.fatal(
+                        ("the metadata's replica on %s is in trouble: %s. Start every node. If that brings no "
+                                        + "leader, go on from the newest state that any has stored: cutline admin accept-metadata-loss")
+                                .formatted(context.self(), flaw)));
+        return Stream.concat(duties.doubts().stream(), ofMetadata).toList();
     }
 
     private synchronized void reconcile() {
@@ -192,11 +223,12 @@ public final class ReplicaManager implements AutoCloseable {
     private CompletableFuture<ReplicaCalls.NodeReport> report() {
         Map<UUID, ReplicaReport> reports = new ConcurrentHashMap<>();
         return CompletableFuture.allOf(replicas.entrySet().stream()
-                        .map(replica ->
-                                replica.getValue().report().thenAccept(report -> reports.put(replica.getKey(), report)))
+                        .map(replica -> replica.getValue()
+                                .report(false)
+                                .thenAccept(report -> reports.put(replica.getKey(), report)))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new ReplicaCalls.NodeReport(
-                        context.metadata().state().version(), reports, duties.doubts(), WireLevel.NEWEST));
+                        context.metadata().state().version(), reports, doubts(), WireLevel.NEWEST));
     }
 
     private void scrubAfter(UUID last) {
@@ -204,11 +236,14 @@ public final class ReplicaManager implements AutoCloseable {
                 Optional.ofNullable(replicas.higherEntry(last)).or(() -> Optional.ofNullable(replicas.firstEntry()));
         long start = scrubber.nanoTime();
         long cpuStart = THREADS.getCurrentThreadCpuTime();
-        next.ifPresent(replica -> replica.getValue().verify());
-        long workNanos = Math.min(
-                scrubber.nanoTime() - start, (THREADS.getCurrentThreadCpuTime() - cpuStart) * MOST_WORK_PER_CPU);
-        Duration rest = LEAST_REST.plusNanos(workNanos * REST_PER_WORK);
-        scrubber.schedule(rest, () -> scrubAfter(next.map(Map.Entry::getKey).orElse(last)));
+        try {
+            next.ifPresent(replica -> replica.getValue().verify());
+        } finally {
+            long workNanos = Math.min(
+                    scrubber.nanoTime() - start, (THREADS.getCurrentThreadCpuTime() - cpuStart) * MOST_WORK_PER_CPU);
+            Duration rest = LEAST_REST.plusNanos(workNanos * REST_PER_WORK);
+            scrubber.schedule(rest, () -> scrubAfter(next.map(Map.Entry::getKey).orElse(last)));
+        }
     }
 
     /** Asks each replica that leads to hand over, and returns when all have or could not. */

@@ -87,7 +87,7 @@ public final class StartCheck {
             return hasStayed;
         }
         try {
-            if (!unmatched.contains(note) && !note.vouchesFor(self.transport(), lastWriteOf(note.group()))) {
+            if (!unmatched.contains(note) && !matches(note)) {
                 unmatched.add(note);
             }
         } catch (IOException unreadable) {
@@ -133,9 +133,21 @@ public final class StartCheck {
         }
     }
 
+    /** The notes that builds of format 7 stored go by the log alone. */
+    private boolean matches(LastServed note) throws IOException {
+        UUID group = note.group();
+        return note.vouchesFor(self.transport(), lastWriteOf(group))
+                || note.vouchesFor(
+                        self.transport(),
+                        stopAt(LastWrite.inLogOf(folder.replica(group).path(), group)));
+    }
+
     private LastServed.Stop lastWriteOf(UUID group) throws IOException {
-        Machine.Position last =
-                LastWrite.in(folder.replica(group).path(), group).orElse(Machine.Position.NONE);
+        return stopAt(LastWrite.in(folder.replica(group).path(), group));
+    }
+
+    private LastServed.Stop stopAt(Optional<Machine.Position> write) throws IOException {
+        Machine.Position last = write.orElse(Machine.Position.NONE);
         return new LastServed.Stop(
                 last.term(),
                 last.index(),

@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.wire.Codec;
@@ -93,6 +94,52 @@ class ResendSimulationTest {
                 500,
                 seed -> assertThat(new Story(seed, false, List.of(), CROWD).run())
                         .allMatch(WriteResult.Applied.class::isInstance));
+    }
+
+    @Test
+    void aWriteThatHasFailedIsNotAppliedWhenItArrivesAfterAll() {
+        for (List<String> relays : List.of(List.<String>of(), List.of("d0", "d1", "d2", "d3"))) {
+            Story story = new Story(relays.size(), false, relays);
+            story.write(story.documents, List.of("first"));
+            story.sim.run(Duration.ofSeconds(2));
+            story.sim.network().slowDown("client", Duration.ofSeconds(50));
+            story.write(story.documents, List.of("failed"));
+            story.sim.run(Duration.ofSeconds(25));
+            assertThat(story.answers.get("failed")).isCompletedWithValueMatching(WriteResult.Failed.class::isInstance);
+
+            story.sim.network().heal();
+            story.write(story.documents, List.of("later"));
+            story.sim.run(Duration.ofSeconds(60));
+
+            assertThat(story.shards.get("n0").get(0).ids()).containsExactly("first", "later");
+        }
+    }
+
+    @Test
+    void aWriteGetsThroughLongAfterTheLeaderLastToldItsTime() {
+        Story story = new Story(1, false, List.of());
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofMinutes(10));
+        story.write(story.documents, List.of("later"));
+        story.sim.run(Duration.ofSeconds(1));
+
+        assertThat(story.shards.get("n0").get(0).ids()).containsExactly("first", "later");
+    }
+
+    @Test
+    void aWriteWhoseIndexHasGoneMeanwhileFailsSoThatItIsSentAgain() {
+        Story story = new Story(1, false, List.of());
+        var gone = new IndexInfo(
+                "gone", new UUID(0, 3), 0, true, story.index.settings(), Mapping.EMPTY, story.index.groups());
+        CompletableFuture<List<WriteResult>> results =
+                story.documents.write(gone, List.of(new Write.Create("a", new byte[0])));
+        story.sim.run(Duration.ofSeconds(1));
+
+        assertThat(results.getNow(List.of()))
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        WriteResult.Failed.class,
+                        failed -> assertThat(failed.code()).isEqualTo(ErrorCode.UNAVAILABLE));
     }
 
     private final class Story {

@@ -246,7 +246,15 @@ public record Mapping(
     public boolean mayHoldUnmapped(String path) {
         Stream<String> below = dynamic.keySet().stream().filter(object -> object.startsWith(path + "."));
         return field(path).filter(field -> field.type() != FieldType.NESTED).isEmpty()
-                && !Stream.concat(Stream.of(path), below).allMatch(this::wasAlwaysDynamicAt);
+                && (mayBeLeftOut(path) || !Stream.concat(Stream.of(path), below).allMatch(this::wasAlwaysDynamicAt));
+    }
+
+    /** No document names a sub-field, so nothing shows that an import left one out. It never leaves out the usual {@code keyword}. */
+    private boolean mayBeLeftOut(String path) {
+        return fields.stream()
+                .anyMatch(field -> field.type() != FieldType.NESTED
+                        && path.startsWith(field.name() + ".")
+                        && !path.equals(field.name() + ".keyword"));
     }
 
     /** This mapping with the fields that it lacks. Refuses a change of a field, and a name used for both a value and an object. */

@@ -24,7 +24,16 @@ public interface Admin {
      * Completes when no node can take a write to the index or answer from it. If that takes too long it fails with
      * UNAVAILABLE, and the {@link Deletion} goes on by itself.
      */
-    CompletableFuture<Void> deleteIndex(String name);
+    default CompletableFuture<Void> deleteIndex(String name) {
+        return deleteIndex(name, () -> {});
+    }
+
+    /**
+     * The same. It deletes no index but the one that this node knows by that name as it is called.
+     *
+     * @param first runs next, on the caller's thread. It may block, and throws to call the deletion off
+     */
+    CompletableFuture<Void> deleteIndex(String name, Runnable first);
 
     /** Completes when an index that is being created takes writes, or fails with UNAVAILABLE after the timeout. */
     CompletableFuture<Void> awaitOpen(String name, Duration timeout);

@@ -44,6 +44,11 @@ public interface Catalog {
         return OtherClocks.NONE;
     }
 
+    /** What indices were called in the states before {@link #state}. */
+    default FormerNames formerNames() {
+        return new FormerNames();
+    }
+
     /** A state that holds every change acknowledged before this call. Fails with UNAVAILABLE after a few seconds without a leader. */
     CompletableFuture<ClusterState> sync();
 

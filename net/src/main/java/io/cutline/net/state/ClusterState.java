@@ -114,6 +114,17 @@ public record ClusterState(
         return index(name).orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]"));
     }
 
+    /** Fails with UNAVAILABLE if an index has this name, and is not the one that had it when a request began. */
+    public void requireNoOtherIndex(String name, Optional<UUID> known) {
+        Optional<UUID> now = index(name).map(IndexInfo::uuid);
+        if (now.isPresent() && !now.equals(known)) {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "index [",
+                    name,
+                    "] may be newer than this request, so nothing was changed. Send it again if it is meant for that index");
+        }
+    }
+
     /** The index of this name, or those that have it as an alias. */
     public List<IndexInfo> named(String name) {
         IndexInfo index = indices.get(name);
@@ -209,13 +220,15 @@ public record ClusterState(
 
     /**
      * Whether a write to this group would be on one disk only, although the index has replicas and the cluster has three
-     * members that hold data, up or not. A group that an accepted loss left on one is excused until it has had a second.
+     * members that hold data, up or not, unless all but one are draining. A group that an accepted loss left on one is excused until
+     * it has had a second.
      */
     public boolean awaitsSecondReplica(IndexInfo index, GroupInfo group) {
         return group.members().size() == 1
                 && index.settings().replicas() > 0
                 && !group.rescue().excused()
-                && staying() >= 3;
+                && dataMembers(_ -> true) >= 3
+                && dataMembers(node -> !node.draining()) >= 2;
     }
 
     /**
@@ -230,12 +243,12 @@ public record ClusterState(
     }
 
     /** A founding voter counts, although it may not have been listed yet. */
-    private long staying() {
+    private long dataMembers(Predicate<NodeInfo> counted) {
         return Stream.concat(nodes.keySet().stream(), metadata.members().stream())
                 .distinct()
                 .map(nodes::get)
                 .filter(node ->
-                        node == null || (!node.draining() && node.traits().holdsData()))
+                        node == null || (counted.test(node) && node.traits().holdsData()))
                 .count();
     }
 

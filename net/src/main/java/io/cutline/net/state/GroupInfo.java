@@ -1,6 +1,7 @@
 package io.cutline.net.state;
 
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
  * @param abandoned nodes of a target that was given up. They may have become voters, so they keep their replicas until the
  *     move ends
  * @param started false until it has had a leader. Before that it holds no write
+ * @param generation rises with each plan for it, and so tells two attempts at one move apart
  */
 public record GroupInfo(
         UUID id,
@@ -26,7 +28,8 @@ public record GroupInfo(
         List<String> abandoned,
         Learners learners,
         boolean started,
-        Rescue rescue) {
+        Rescue rescue,
+        @Since(8) @Added(tag = 0) long generation) {
     /** More voters would slow every write, and a recovery election waits for all of them. */
     public static final int MAX_VOTERS = 3;
 
@@ -49,6 +52,20 @@ public record GroupInfo(
 
         private static final Comparator<Rescue> BY_AGE =
                 Comparator.comparingInt(Rescue::number).thenComparingInt(Rescue::returnsToOne);
+    }
+
+    /** A group that is as it was first planned. */
+    public GroupInfo(
+            UUID id,
+            int firstShard,
+            int shardCount,
+            List<String> members,
+            List<String> target,
+            List<String> abandoned,
+            Learners learners,
+            boolean started,
+            Rescue rescue) {
+        this(id, firstShard, shardCount, members, target, abandoned, learners, started, rescue, 0);
     }
 
     /** A started group. */
@@ -161,7 +178,16 @@ public record GroupInfo(
     /** This group, started and at rest on these nodes. */
     public GroupInfo settledOn(List<String> nodes) {
         return new GroupInfo(
-                        id, firstShard, shardCount, nodes, nodes, List.of(), learners.promoted(nodes), true, rescue)
+                        id,
+                        firstShard,
+                        shardCount,
+                        nodes,
+                        nodes,
+                        List.of(),
+                        learners.promoted(nodes),
+                        true,
+                        rescue,
+                        generation)
                 .excusedIf(rescue.excused());
     }
 
@@ -176,7 +202,8 @@ public record GroupInfo(
     }
 
     private GroupInfo with(Rescue marked) {
-        return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, learners, started, marked);
+        return new GroupInfo(
+                id, firstShard, shardCount, members, target, abandoned, learners, started, marked, generation);
     }
 
     /** Learners may hold writes that the survivors lack, so they are dropped with the other replicas. */
@@ -194,7 +221,8 @@ public record GroupInfo(
                 List.of(),
                 Learners.NONE,
                 true,
-                new Rescue(number, survivors, false, 0, false));
+                new Rescue(number, survivors, false, 0, false),
+                generation);
     }
 
     public GroupInfo salvagedOn(String node) {
@@ -207,10 +235,24 @@ public record GroupInfo(
                 .filter(node -> !members.contains(node) && !nodes.contains(node))
                 .toList();
         return new GroupInfo(
-                id, firstShard, shardCount, members, nodes, left, learners.promoting(nodes), started, rescue);
+                id,
+                firstShard,
+                shardCount,
+                members,
+                nodes,
+                left,
+                learners.promoting(nodes),
+                started,
+                rescue,
+                generation);
     }
 
     public GroupInfo withLearners(Learners changed) {
-        return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, changed, started, rescue);
+        return new GroupInfo(
+                id, firstShard, shardCount, members, target, abandoned, changed, started, rescue, generation);
+    }
+
+    GroupInfo inGeneration(long next) {
+        return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, learners, started, rescue, next);
     }
 }

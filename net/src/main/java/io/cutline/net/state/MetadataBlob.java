@@ -14,8 +14,8 @@ public interface MetadataBlob {
     /** The newest post applied here, or no bytes. */
     byte[] current();
 
-    /** Replaces the value. It takes effect only within {@code term}. On failure the outcome is unknown. */
-    CompletableFuture<Void> post(long term, byte[] value);
+    /** Replaces the value, and gives the version of the state at that place in the log. It takes effect only within {@code term}. On failure the outcome is unknown. */
+    CompletableFuture<Long> post(long term, byte[] value);
 
     /** Records in the state that the index has lost writes in its present epoch. It may fail in silence, and can be repeated. */
     void noteLoss(long term, IndexInfo index);

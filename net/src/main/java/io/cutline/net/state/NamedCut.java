@@ -1,5 +1,6 @@
 package io.cutline.net.state;
 
+import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Added;
@@ -161,14 +162,17 @@ public record NamedCut(
     public ClusterState laidOver(ClusterState now) {
         Set<String> taken =
                 indices.stream().flatMap(each -> each.aliases.stream()).collect(Collectors.toSet());
-        return now.withOnly(index -> !taken.contains(index)).withEachIndex(index -> {
-            Optional<Covered> then = covered(index);
-            Map<String, AliasWrites> aliases = new HashMap<>(then.isPresent() ? Map.of() : index.aliases());
-            aliases.keySet().removeAll(taken);
-            then.ifPresent(own -> own.aliases.forEach(alias -> aliases.put(alias, AliasWrites.NEVER)));
-            return index.withAliases(aliases, 0)
-                    .withMapping(then.map(own -> index.mapping().asItWas(own.fields, own.dynamic, own.alwaysDynamic))
-                            .orElse(index.mapping()));
-        });
+        return now.withViews(Maps.filterKeys(now.views(), view -> !taken.contains(view)))
+                .withOnly(index -> !taken.contains(index))
+                .withEachIndex(index -> {
+                    Optional<Covered> then = covered(index);
+                    Map<String, AliasWrites> aliases = new HashMap<>(then.isPresent() ? Map.of() : index.aliases());
+                    aliases.keySet().removeAll(taken);
+                    then.ifPresent(own -> own.aliases.forEach(alias -> aliases.put(alias, AliasWrites.NEVER)));
+                    return index.withAliases(aliases, 0)
+                            .withMapping(
+                                    then.map(own -> index.mapping().asItWas(own.fields, own.dynamic, own.alwaysDynamic))
+                                            .orElse(index.mapping()));
+                });
     }
 }

@@ -105,6 +105,8 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
                 .group(thread)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true)
+                // Or the kernel would go on sending the calls that failed when the connection was given up.
+                .option(ChannelOption.SO_LINGER, 0)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 1500)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, MAX_UNSENT)
                 .handler(new ChannelInitializer<>() {

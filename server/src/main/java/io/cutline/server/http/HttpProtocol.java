@@ -127,6 +127,8 @@ public final class HttpProtocol implements Protocol {
             if (route.method().equals("DELETE")) {
                 request.requireNoBody();
             }
+            // A client that has given up may have sent later requests elsewhere, which this one must not undo.
+            client.requirePresent();
             Reply reply = route.audited()
                     ? Trail.change(route.endpoint(), request)
                     : route.endpoint().answer(request);

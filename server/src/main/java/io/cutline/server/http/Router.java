@@ -9,22 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The table of endpoints. It is filled before the port opens, and only read afterwards. */
 public final class Router {
-    /** Parameters that any request may carry, because ignoring them changes no outcome. */
-    private static final Set<String> HARMLESS = Set.of(
-            "pretty", "human", "error_trace", "filter_path", "timeout", "master_timeout", "cluster_manager_timeout");
-
-    /** Likewise, with the values that ask for what happens anyway. Clients send them unasked. A write always waits for a majority. */
-    private static final Pattern AS_IT_IS =
-            Pattern.compile("wait_for_active_shards=(\\d{1,9}|all|index-setting)|pipeline=(_none)?"
-                    + "|(require_alias|include_type_name|include_defaults|flat_settings|ignore_unavailable)=false"
-                    + "|(local|ignore_throttled|allow_no_indices)=(true|false)|expand_wildcards=(open|all)[a-z,]*");
-
     /** Runs on the client's own thread, and may block. */
     public interface Endpoint {
         Reply answer(Request request);
@@ -64,10 +52,10 @@ public final class Router {
         /** The values for {@link Request#params}. */
         Map<String, String> bind(Target target) {
             for (String name : target.query().keySet()) {
-                if (!params.contains(name)
-                        && !HARMLESS.contains(name)
-                        && !AS_IT_IS.matcher(name + "=" + target.query().get(name))
-                                .matches()) {
+                String value = target.query().get(name);
+                if (params.contains(name)) {
+                    Harmless.OF_A_READ.ignores(name, value);
+                } else if (!Harmless.OF_ANY_REQUEST.ignores(name, value)) {
                     throw ErrorCode.BAD_REQUEST.error(
                             "parameter [", name, "] is not supported by ", method, " ", pattern);
                 }

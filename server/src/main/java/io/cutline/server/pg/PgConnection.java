@@ -180,6 +180,13 @@ final class PgConnection {
                         formats,
                         session.subtransaction(),
                         session.hold(statementName)));
+        if (!name.isEmpty() && statement.prepared().isQuery()) {
+            // Other statements may come before its first Execute, so it takes its cut and its settings now, as DECLARE
+            // does.
+            checkpoint();
+            session.beginImplicit();
+            portals.get(name).cursor(session).result().suspend();
+        }
         out.signal(Signal.BIND_COMPLETE);
     }
 

@@ -9,7 +9,7 @@ import io.cutline.sql.Session;
 import java.util.List;
 import java.util.Optional;
 
-/** One run of a statement. Bind makes one that starts at its first Execute, and DECLARE one that has started. */
+/** One run of a statement. A query that is declared, or bound under a name, starts at once. Any other starts at its first Execute. */
 final class Portal implements AutoCloseable {
     private final Optional<Statement> statement;
     private final List<Object> values;

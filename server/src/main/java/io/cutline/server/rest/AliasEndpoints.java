@@ -11,6 +11,7 @@ import io.cutline.net.state.AliasWrites;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -67,7 +68,7 @@ public final class AliasEndpoints {
 
     /** A filter or a routing would change answers, and is refused. */
     private static Optional<AliasWrites> addition(ObjectNode options) {
-        Json.allowOnly(options, "an alias", WRITE_INDEX, "is_hidden");
+        Json.allowOnly(Harmless.OF_AN_ALIAS.strip(options), "an alias", WRITE_INDEX);
         if (!options.hasNonNull(WRITE_INDEX)) {
             return Optional.of(AliasWrites.IF_ALONE);
         }

@@ -12,6 +12,7 @@ import io.cutline.cut.CutService;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -211,7 +212,12 @@ public final class DocumentEndpoints {
         Function<JsonNode, SourceFilter> filters = SourceFilter.forEachBody(request);
         List<Wanted> wanted = new ArrayList<>();
         for (JsonNode doc : body.path("docs")) {
-            Json.allowOnly(Json.asObject(doc, "each of docs"), "each of docs", "_index", "_id", "_source");
+            Json.allowOnly(
+                    Harmless.OF_A_GET.strip(Json.asObject(doc, "each of docs")),
+                    "each of docs",
+                    "_index",
+                    "_id",
+                    "_source");
             wanted.add(wanted(
                     doc.path("_index").asText(request.segment("index")),
                     doc.path("_id"),

@@ -7,25 +7,58 @@ import io.cutline.net.state.AliasChange;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.IndexTemplate;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
 import java.util.List;
 
 /** What an index is created with. */
 record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange> aliases) {
     static final String[] PARTS = {"settings", "mappings", "aliases"};
+    private static final String SPLITTING = "split_queries_on_whitespace";
 
     /** What a request says, laid over the templates that apply to its index. */
     static IndexDefinition of(String index, List<IndexTemplate> templates, ObjectNode request) {
+        return of(
+                index,
+                Lists.map(templates, IndexDefinition::storedParts),
+                templates.stream().anyMatch(IndexTemplate::legacy),
+                request);
+    }
+
+    /** What a template that is not yet stored would create. */
+    static IndexDefinition ofNew(String index, IndexTemplate template) {
+        return of(index, List.of(TemplateEndpoints.partsOf(template)), template.legacy(), Json.object());
+    }
+
+    /** A template may have been stored with values that a new one is refused for. The writes that rest on it must not fail. */
+    private static ObjectNode storedParts(IndexTemplate template) {
+        ObjectNode parts = TemplateEndpoints.partsOf(template);
+        ObjectNode settings = SettingsJson.dotted(parts.path("settings"));
+        settings.properties().removeIf(setting -> Harmless.SETTINGS.lists(setting.getKey()));
+        parts.path("aliases")
+                .forEach(alias -> alias.properties().removeIf(option -> Harmless.OF_AN_ALIAS.lists(option.getKey())));
+        dropSplitting(parts.path("mappings"));
+        return parts.set("settings", settings);
+    }
+
+    private static void dropSplitting(JsonNode mapping) {
+        if (mapping instanceof ObjectNode field && field.path(SPLITTING).isValueNode()) {
+            field.remove(SPLITTING);
+        }
+        mapping.forEach(IndexDefinition::dropSplitting);
+    }
+
+    private static IndexDefinition of(String index, List<ObjectNode> templates, boolean legacy, ObjectNode request) {
         ObjectNode settings = Json.object();
         ObjectNode mappings = Json.object();
         ObjectNode aliases = Json.object();
-        for (ObjectNode layer : Lists.concat(Lists.map(templates, TemplateEndpoints::partsOf), List.of(request))) {
+        for (ObjectNode layer : Lists.concat(templates, List.of(request))) {
             Json.allowOnly(layer, "an index", PARTS);
             settings.setAll(SettingsJson.flat(layer.path("settings")));
             if (!layer.equals(request)) {
                 SinkMappings.leaveOutPoints(layer.path("mappings"));
             }
-            layOver(mappings, Json.asObject(layer.path("mappings"), "mappings"));
+            new MappingLayers(legacy).layOver(mappings, Json.asObject(layer.path("mappings"), "mappings"));
             Json.asObject(layer.path("aliases"), "aliases")
                     .forEachEntry((alias, options) ->
                             aliases.set(layer.equals(request) ? alias : alias.replace("{index}", index), options));
@@ -38,30 +71,6 @@ record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange
                 .keepingDeletes(SettingsJson.keepDeletesMillis(settings).orElse(0))
                 .asFirst();
         return new IndexDefinition(SettingsJson.parse(settings), mapping, AliasEndpoints.parse(index, aliases));
-    }
-
-    /** Objects merge, and a field replaces. A sink's mapping does not show arrays, so what is nested or an array below stays so. */
-    private static void layOver(ObjectNode below, ObjectNode above) {
-        above.forEachEntry((key, value) -> {
-            if (!key.equals("properties")
-                    && !(key.equals("type") && below.has(key) && value.asText().equals("object"))) {
-                below.set(key, value);
-            }
-        });
-        Json.asObject(above.path("properties"), "properties").forEachEntry((name, field) -> {
-            ObjectNode fields = Json.asObject(below.path("properties"), "properties");
-            below.set("properties", fields);
-            if (isObject(fields.path(name)) && isObject(field)) {
-                layOver((ObjectNode) fields.get(name), (ObjectNode) field);
-            } else {
-                if (field instanceof ObjectNode own
-                        && !isObject(own)
-                        && fields.path(name).has("meta")) {
-                    own.putIfAbsent("meta", fields.get(name).get("meta"));
-                }
-                fields.set(name, field);
-            }
-        });
     }
 
     static boolean isObject(JsonNode field) {

@@ -100,8 +100,12 @@ public final class IndexEndpoints {
     private Reply delete(Request request) {
         String name = request.segment("index");
         try {
-            namedCuts.findThoseOf(name).join();
-            admin.deleteIndex(name).join();
+            admin.deleteIndex(name, () -> {
+                        namedCuts.findThoseOf(name).join();
+                        // After a pause, the end of a connection is read a moment later than its request.
+                        request.client().requirePresent();
+                    })
+                    .join();
         } catch (CompletionException e) {
             if (CutlineException.of(e).code() != ErrorCode.INDEX_NOT_FOUND) {
                 throw e;

@@ -53,7 +53,6 @@ final class MappingJson {
             "fielddata",
             "fielddata_frequency_filter",
             "eager_global_ordinals",
-            "split_queries_on_whitespace",
             "skip_list");
 
     /** Options that may be given only with a value that describes what happens anyway. */
@@ -62,6 +61,7 @@ final class MappingJson {
             Map.entry("search_analyzer", List.of("\"standard\"", "\"default\"")),
             Map.entry("search_quote_analyzer", List.of("\"standard\"", "\"default\"")),
             Map.entry("normalizer", List.of("null")),
+            Map.entry("split_queries_on_whitespace", List.of("false")),
             Map.entry("copy_to", List.of("[]")),
             Map.entry("include_in_parent", List.of("false")),
             Map.entry("include_in_root", List.of("false")),

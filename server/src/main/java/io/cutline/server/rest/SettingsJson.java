@@ -5,11 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.ErrorCode;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
+import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
 
 /** An index's settings as JSON. Keys may be nested or dotted, with or without {@code index}, and numbers may be strings. */
 final class SettingsJson {
@@ -22,34 +22,39 @@ final class SettingsJson {
     private static final String MAX_TERMS = "max_terms_count";
     private static final String GC_DELETES = "gc_deletes";
 
-    /**
-     * OpenSearch's settings for its own storage, caches and searches, and what it says of an index that it describes. An analyzer
-     * changes nothing until a field names it, unless it is the default one.
-     */
-    private static final Pattern WITHOUT_EFFECT =
-            Pattern.compile("uuid|provided_name|creation_date|current_groups|codec|priority|hidden"
-                    + "|auto_expand_replicas|number_of_routing_shards|number_of_search_replicas|max_[a-z_]+(?<!max_terms_count)"
-                    + "|(version|codec|replication|translog|merge|store|soft_deletes|search|indexing|queries|requests|query|sort"
-                    + "|routing|unassigned|similarity|highlight|shard)\\..+|mapping\\.[a-z_]+\\.limit"
-                    + "|analysis\\.(?!analyzer\\.default).+");
-
     /** No setting's is as long. A key is copied into each key below it. */
     private static final int MAX_KEY_LENGTH = 96;
 
     private SettingsJson() {}
 
+    static ObjectNode dotted(JsonNode settings) {
+        ObjectNode dotted = Json.object();
+        flatten("", Json.asObject(settings, "settings"), dotted);
+        return dotted;
+    }
+
     /** With dotted keys, and without those that have no effect. */
     static ObjectNode flat(JsonNode settings) {
-        ObjectNode flat = Json.object();
-        flatten("", Json.asObject(settings, "settings"), flat);
-        flat.properties()
-                .removeIf(setting -> WITHOUT_EFFECT.matcher(setting.getKey()).matches());
+        ObjectNode given = dotted(settings);
+        ObjectNode flat = Harmless.SETTINGS.strip(given);
+        requireNoFewerReplicas(given);
         Json.allowOnly(flat, "settings", SHARDS, REPLICAS, GROUPS, REFRESH, MAX_TERMS, GC_DELETES);
         // Clients send this, but every write is readable as soon as it is applied. It is checked, and not kept.
         if (flat.hasNonNull(REFRESH) && !flat.get(REFRESH).asText().equals(NEVER)) {
             TimeValue.parse(REFRESH, flat.get(REFRESH).asText());
         }
         return flat;
+    }
+
+    /** In OpenSearch {@code auto_expand_replicas} overrules the number. To ignore it must not leave an index less safe. */
+    private static void requireNoFewerReplicas(ObjectNode given) {
+        String range = given.path("auto_expand_replicas").asText("false");
+        int usual = IndexSettings.DEFAULT.replicas();
+        int wanted = range.equals("false") || range.endsWith("-0") ? 0 : range.endsWith("-1") ? 1 : usual;
+        if (wanted > 0 && integer(given, REPLICAS, usual) < wanted) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "[auto_expand_replicas] is not supported: raise ", REPLICAS, ", or leave it out");
+        }
     }
 
     /** The number of replicas that a change asks for. The settings that are fixed may only be given as they are. */

@@ -24,6 +24,10 @@ import java.util.stream.Stream;
 /** Index templates, in OpenSearch's present form and in its legacy one. Only an admin of every index may change them. */
 public final class TemplateEndpoints {
     private static final String PATTERNS = "index_patterns";
+
+    /** The template has been stored before, and is held only to what a stored one is. */
+    private static final String FROM_BACKUP = "from_backup";
+
     private static final int MAX_PATTERNS = 32;
     private static final int MAX_LENGTH = 256 << 10;
 
@@ -38,7 +42,7 @@ public final class TemplateEndpoints {
     public void addTo(Router router) {
         for (boolean legacy : List.of(false, true)) {
             String all = legacy ? "/_template" : "/_index_template";
-            router.add("PUT POST", all + "/{name}", request -> put(request, legacy), "create", "cause");
+            router.add("PUT POST", all + "/{name}", request -> put(request, legacy), "create", "cause", FROM_BACKUP);
             router.add("DELETE", all + "/{name}", request -> delete(request, legacy));
             router.forAnyUser().add("GET", all + "/{name}", request -> list(request, legacy));
             router.forAnyUser().add("GET", all, request -> list(request, legacy));
@@ -56,7 +60,9 @@ public final class TemplateEndpoints {
     private Reply put(Request request, boolean legacy) {
         IndexTemplate template = parse(request.segment("name"), legacy, request.json());
         // It is refused now, and not at midnight when a feed first writes to a new index.
-        IndexDefinition trial = IndexDefinition.of("x", List.of(template), Json.object());
+        IndexDefinition trial = request.flag(FROM_BACKUP)
+                ? IndexDefinition.of("x", List.of(template), Json.object())
+                : IndexDefinition.ofNew("x", template);
         IndexRules.checkFields(trial.mapping());
         trial.aliases().forEach(alias -> IndexRules.checkName(alias.alias()));
         if (trial.aliases().size() > IndexInfo.MAX_ALIASES) {

@@ -46,6 +46,12 @@ final class Comparisons {
         } else if (field.name().equals("_index") && terms.stream().anyMatch(term -> term.contains("*"))) {
             throw Options.unsupported("a pattern as a term of [_index]", "use a [wildcard] query");
         }
+        Optional<Precision> precision = Precision.of(field);
+        if (field.mapped().type() == FieldType.IP) {
+            return Addresses.isAnyOf(field, terms);
+        } else if (precision.isPresent() && !terms.isEmpty()) {
+            return roundsToAnyOf(field, terms, precision.get());
+        }
         return switch (field.kind()) {
             case WORDS ->
                 hasAnyWord(
@@ -59,9 +65,25 @@ final class Comparisons {
                 isAmong(
                         field,
                         terms.stream()
-                                .flatMap(term -> field.exactly(term, now).stream())
+                                .flatMap(term -> field.exactly(field.asStored(term), now).stream())
                                 .toList());
         };
+    }
+
+    private static Sql roundsToAnyOf(Field field, List<String> terms, Precision precision) {
+        List<Double> numbers = terms.stream()
+                .map(term -> precision.round(Precision.read(field, term)) + 0.0)
+                .sorted()
+                .toList();
+        return field.anyValue(value -> Sql.all(List.of(
+                Sql.of(
+                        "? BETWEEN ? AND ?",
+                        value,
+                        Precision.literal(precision.firstLike(numbers.getFirst())),
+                        Precision.literal(precision.lastLike(numbers.getLast()))),
+                numbers.size() == 1
+                        ? Sql.TRUE
+                        : Sql.of("? = ANY (?)", precision.round(value), Sql.array(Type.DOUBLE, numbers)))));
     }
 
     private static Sql isAmong(Field field, List<?> values) {
@@ -161,6 +183,8 @@ final class Comparisons {
         List<String> given = Stream.of(closed, open, either).filter(range::has).toList();
         if (given.size() > 1) {
             throw ErrorCode.BAD_REQUEST.error("a range takes only one of ", given);
+        } else if (range.has(isClosed) && (range.has(closed) || range.has(open))) {
+            throw ErrorCode.BAD_REQUEST.error("[", isClosed, "] goes with [", either, "], and not with ", given);
         }
         return given.stream()
                 .findFirst()
@@ -183,7 +207,19 @@ final class Comparisons {
                         ? Sql.value(Type.BIGINT, whole.longValue())
                         : Sql.value(Type.NUMERIC, whole);
             }
-            default -> field.value(bound.text(), now);
+            default ->
+                Precision.of(field)
+                        .map(precision -> limit(precision, Precision.read(field, bound.text()), bound))
+                        .orElseGet(() -> field.value(field.asStored(bound.text()), now));
         };
+    }
+
+    /** All the values that round as the bound does lie on one side of the limit. */
+    private static Sql limit(Precision precision, double given, Bound bound) {
+        double rounded = precision.round(given);
+        double lastBelow = rounded < given || (rounded == given && bound.roundsUp())
+                ? precision.lastLike(given)
+                : Math.nextDown(precision.firstLike(given));
+        return Precision.literal(bound.roundsUp() ? lastBelow : Math.nextUp(lastBelow));
     }
 }

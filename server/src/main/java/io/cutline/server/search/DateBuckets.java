@@ -6,6 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.Zones;
 import io.cutline.server.rest.TimeValue;
 import java.io.IOException;
 import java.time.Duration;
@@ -141,7 +142,11 @@ record DateBuckets(
                 && unit.filter(known -> known.compareTo(CalendarUnit.DAY) > 0).isEmpty()) {
             return Sql.of("date_bin(?, ?, ?)", interval(length), value, Sql.value(Type.TIMESTAMPTZ, micros(shift)));
         }
-        Sql zone = Sql.text(rules.isFixedOffset() ? "UTC" : dates.text().zone().getId());
+        Sql zone = Sql.text(
+                rules.isFixedOffset()
+                        ? "UTC"
+                        : Zones.unambiguousName(
+                                Zones.ofSetting(dates.text().zone().getId())));
         Sql shifted = shift.isZero() ? value : Sql.of("(? - ?)", value, interval(shift));
         Sql start = unit.map(known -> Sql.of("date_trunc(?, ?, ?)", Sql.text(known.label()), shifted, zone))
                 .orElseGet(() -> Sql.of("date_bin(?, ?, timestamp '1970-01-01', ?)", interval(length), shifted, zone));

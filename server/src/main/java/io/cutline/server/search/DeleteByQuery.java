@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Doubles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.cluster.data.Documents;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /**
  * Deletes what a query finds at one cut. Each delete expects the sequence number that was read, so a document that has changed since is
@@ -66,11 +66,18 @@ final class DeleteByQuery {
     }
 
     DeleteByQuery(Reading reading, Targets targets, JsonNode request, Documents documents, Caller caller) {
-        Options body =
-                Options.of(request, "a _delete_by_query", ObjectArrays.concat("query", PARAMS.toArray(String[]::new)));
+        Options body = Options.of(
+                request,
+                "a _delete_by_query",
+                Stream.concat(Stream.of("query", "size", "_source"), PARAMS.stream())
+                        .toArray(String[]::new));
         targets.require(Right.WRITE);
         if (!body.has("query")) {
             throw ErrorCode.BAD_REQUEST.error("a _delete_by_query needs a [query]");
+        }
+        if (body.has("size") && !body.has("_source")) {
+            throw Options.unsupported(
+                    "[size]", "give [max_docs] for a limit, or [scroll_size] for the size of a batch");
         }
         body.oneOf("wait_for_completion", "true");
         this.reading = reading;
@@ -80,7 +87,9 @@ final class DeleteByQuery {
         boolean proceeds = body.oneOf("conflicts", "abort", "proceed").equals("proceed");
         deleter = new Deleter(this::write, this::pause, proceeds);
         mostDocuments = body.whole("max_docs", Long.MAX_VALUE, 1, Long.MAX_VALUE);
-        batchSize = body.whole("scroll_size", 1000, 1, 10_000);
+        // OpenSearch's high-level client sends these two. Its [size] is that of a batch, and no limit.
+        body.oneOf("_source", "false");
+        batchSize = body.whole("scroll_size", body.whole("size", 1000, 1, 10_000), 1, 10_000);
         perSecond = Objects.requireNonNullElse(
                 Doubles.tryParse(body.text("requests_per_second").orElse("-1")), 0.0);
         if (perSecond != -1 && !(perSecond >= 0.001 && perSecond <= 1e12)) {

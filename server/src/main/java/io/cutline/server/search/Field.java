@@ -1,5 +1,7 @@
 package io.cutline.server.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.InetAddresses;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldOption;
@@ -7,6 +9,7 @@ import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.shard.document.DateText;
+import io.cutline.shard.document.ScaledFloats;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Locale;
@@ -71,6 +74,9 @@ record Field(Mapping.Field mapped, Sql sql) {
             case KEYWORD, WORDS -> {
                 if (mapped.type() == FieldType.IP && text.contains("/")) {
                     requireOrder();
+                } else if (mapped.type() == FieldType.IP
+                        && (text.contains("%") || !InetAddresses.isInetAddress(text))) {
+                    throw misfit(text);
                 }
                 yield Optional.of(text);
             }
@@ -90,6 +96,20 @@ record Field(Mapping.Field mapped, Sql sql) {
                 yield fits ? Optional.of(number.longValue()) : Optional.empty();
             }
         };
+    }
+
+    /** A term or a bound of a {@code scaled_float} is rounded as its values are. */
+    String asStored(String text) {
+        return mapped.type() == FieldType.SCALED_FLOAT
+                ? ScaledFloats.rounded(mapped, number(text)).toString()
+                : text;
+    }
+
+    /** OpenSearch reads a query's 1.10 as a double, so to a text it is "1.1". */
+    String spelling(JsonNode term) {
+        return type() == Type.TEXT && term.isFloatingPointNumber()
+                ? Double.toString(term.asDouble())
+                : Options.scalar(term, name());
     }
 
     /** As {@link #exactly}, for a value that has to fit. */

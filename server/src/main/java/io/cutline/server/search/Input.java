@@ -16,7 +16,22 @@ record Input(Field field, Optional<Sql> missing) {
     static Input of(Options options, FieldType otherwise, Targets targets, Instant now) {
         String name = options.required("field");
         Field field = targets.comparable(name).orElse(new Field(new Mapping.Field(name, otherwise), Sql.NOTHING));
-        return new Input(field, options.text("missing").map(text -> field.value(text, now)));
+        return new Input(
+                field,
+                options.text("missing")
+                        .map(text -> field.kind() == Field.Kind.DATE
+                                ? Sql.value(
+                                        field.type(),
+                                        field.dates(options.text("format"), options.text("time_zone"), now)
+                                                .micros(text, false))
+                                : field.value(text, now)));
+    }
+
+    /** One value, in a form that is equal for all that count as the same. Aggregations see dates to the millisecond. */
+    Sql keyOf(Sql value) {
+        return field.kind() == Field.Kind.DATE
+                ? Sql.of("date_bin(interval '1 millisecond', ?, ?)", value, Sql.value(field.type(), 0L))
+                : value;
     }
 
     boolean isArrayIn(Scope scope) {

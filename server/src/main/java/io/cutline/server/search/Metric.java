@@ -52,7 +52,7 @@ record Metric(String name, String kind, Input input, Optional<Dates> dates) {
         Sql ordered = input.field().kind() == Field.Kind.BOOLEAN ? Sql.of("CAST(? AS integer)", value) : value;
         Sql number = dates.isPresent() ? Sql.of("epoch_ms(?)", value) : ordered;
         return switch (kind.equals("stats") ? figure : kind) {
-            case "cardinality" -> Sql.of("count(DISTINCT ?)", value);
+            case "cardinality" -> Sql.of("count(DISTINCT ?)", input.keyOf(value));
             case "min" -> Sql.of("min(?)", ordered);
             case "max" -> Sql.of("max(?)", ordered);
             case "avg" -> Sql.of("avg(?)", number);

@@ -181,6 +181,8 @@ final class QueryDsl {
         JsonNode given = only.getValue();
         Options options = options(
                 given.isObject() || kind.equals("range") ? given : Json.object().set(keys[0], given), kind, keys);
+        // The others keep only some of the terms that fit, or rank by them.
+        options.oneOf("rewrite", "constant_score", "constant_score_boolean");
         return scope.queried(only.getKey())
                 .map(field -> condition.apply(field, options))
                 .orElse(unranked(Sql.FALSE));
@@ -193,9 +195,7 @@ final class QueryDsl {
         List<Sql> all =
                 new ArrayList<>(Lists.map(Lists.concat(must, queries(bool.get("filter"), scope)), Condition::sql));
         int least = Math.max(least(bool, should.size()), all.isEmpty() && !should.isEmpty() ? 1 : 0);
-        boolean isEmpty =
-                all.isEmpty() && should.isEmpty() && bool.get("must_not").isEmpty();
-        all.add(isEmpty ? Sql.TRUE : atLeast(least, Lists.map(should, Condition::sql)));
+        all.add(all.isEmpty() && should.isEmpty() ? Sql.TRUE : atLeast(least, Lists.map(should, Condition::sql)));
         for (JsonNode excluded : Json.oneOrMany(bool.get("must_not"))) {
             Sql sql = query(excluded, scope).sql();
             all.add(Sql.of(NEVER_NULL.contains(excluded.fieldNames().next()) ? "NOT (?)" : "(?) IS NOT TRUE", sql));
@@ -268,22 +268,22 @@ final class QueryDsl {
             throw ErrorCode.TOO_MANY_TERMS.error(
                     "[", name, "] has ", values.size(), " terms, and max_terms_count is ", most);
         }
-        List<String> terms =
-                values.valueStream().map(value -> Options.scalar(value, name)).toList();
+        values.forEach(value -> Options.scalar(value, name));
         return unranked(scope.queried(name)
-                .map(field -> Comparisons.isAnyOf(field, terms, now))
+                .map(field -> Comparisons.isAnyOf(
+                        field, values.valueStream().map(field::spelling).toList(), now))
                 .orElse(Sql.FALSE));
     }
 
     private Condition term(Field field, Options term) {
-        String value = term.required("value");
+        String value = field.spelling(term.get("value"));
         return term.flag("case_insensitive", false)
                 ? unranked(Comparisons.equalsInAnyCase(field, value))
                 : new Condition(Comparisons.isAnyOf(field, List.of(value), now), field.kind() == Field.Kind.WORDS);
     }
 
     private Condition match(Field field, Options match) {
-        String text = match.required("query");
+        String text = field.spelling(match.get("query"));
         boolean needsAll = match.oneOf("operator", "or", "and").equals("and");
         boolean allIfEmpty = match.oneOf("zero_terms_query", "none", "all").equals("all");
         match.oneOf("lenient", "false");
@@ -297,6 +297,9 @@ final class QueryDsl {
         });
         if (words.isEmpty()) {
             return unranked(allIfEmpty ? Sql.TRUE : Sql.FALSE);
+        } else if (needsAll && words.size() > 1 && least(match, 0) > 0) {
+            throw Options.unsupported(
+                    "[minimum_should_match] beside [operator: and]", "in OpenSearch that matches nothing");
         }
         int least = needsAll || words.size() == 1 ? words.size() : least(match, words.size());
         return new Condition(least <= 1 ? Comparisons.hasAnyWord(field, text) : atLeast(least, words), true);

@@ -5,6 +5,9 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.cut.Cut;
+import io.cutline.cut.CutCatalog;
+import io.cutline.cut.CutLease;
+import io.cutline.cut.Cuts;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.NamedCut;
@@ -23,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -47,6 +51,7 @@ final class Reading implements AutoCloseable {
     }
 
     private final Catalog catalog;
+    private final Cuts cuts;
     private final Request request;
     private final RequestSession own;
     private final Instant now = Instant.now();
@@ -55,16 +60,17 @@ final class Reading implements AutoCloseable {
     private Runnable checkpoint = () -> {};
     private long uncharged;
 
-    private Reading(Catalog catalog, Sessions sessions, Request request) {
+    private Reading(Catalog catalog, Cuts cuts, Sessions sessions, Request request) {
         this.catalog = catalog;
+        this.cuts = cuts;
         this.request = request;
         own = new RequestSession(sessions, request);
     }
 
     /** The work is begun again if what it names changes before it has its cut. */
-    static <T> T of(Catalog catalog, Sessions sessions, Request request, Work<T> work) {
+    static <T> T of(Catalog catalog, Cuts cuts, Sessions sessions, Request request, Work<T> work) {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-            try (Reading reading = new Reading(catalog, sessions, request)) {
+            try (Reading reading = new Reading(catalog, cuts, sessions, request)) {
                 reading.own.takeOverBody(BYTES_PER_BYTE_OF_BODY * request.body().length);
                 reading.own.configure(request::param);
                 if (attempt > 0) {
@@ -77,7 +83,8 @@ final class Reading implements AutoCloseable {
                 throw new UncheckedIOException(e);
             }
         }
-        throw ErrorCode.CUT_DOES_NOT_COVER.error("an alias or a field of the search has changed since its cut");
+        throw ErrorCode.CUT_DOES_NOT_COVER.error(
+                "an index, an alias or a field of the search has changed since its cut");
     }
 
     void set(String setting, String value) {
@@ -121,13 +128,23 @@ final class Reading implements AutoCloseable {
     }
 
     Targets targets(String names, boolean mayBeMissing) {
-        Targets targets =
-                Targets.in(catalog, state -> new Targets(names, mayBeMissing, request.caller(), atItsCut(state)));
+        Targets targets = Targets.in(
+                catalog, state -> new Targets(names, mayBeMissing, request.caller(), atItsCut(state), askedCut()));
+        if (targets.indices().isEmpty() && askedCut().matches("[0-9]+")) {
+            // No statement will read the cut, and so show that it had indices of these names.
+            try (CutLease lease = cuts.recall(Long.parseLong(askedCut())).join()) {
+                check(targets, lease.cut());
+            }
+        }
         if (targets.indices().isEmpty() && request.param("allow_no_indices").equals(Optional.of("false"))) {
             throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", names, "]");
         }
         unchecked.add(targets);
         return targets;
+    }
+
+    private String askedCut() {
+        return request.param("cut").orElse("");
     }
 
     private ClusterState atItsCut(ClusterState now) {
@@ -206,16 +223,20 @@ final class Reading implements AutoCloseable {
     }
 
     private void checkTargets(Cut taken) {
-        for (Targets targets : unchecked) {
-            ClusterState state = atItsCut(catalog.leased().join());
-            if (state.version() < taken.metadataVersion() && targets.isIndirect()) {
-                state = atItsCut(catalog.sync().join());
-            }
-            if (!targets.holdAt(taken, state)) {
-                throw new Outdated();
-            }
-        }
+        unchecked.forEach(targets -> check(targets, taken));
         unchecked.clear();
+    }
+
+    private void check(Targets targets, Cut taken) {
+        // Until an upgrade is finished, a cut does not say which state is sure to have its fields.
+        boolean mayHaveMoreFields = taken.postedVersion() == 0 && taken.name().isEmpty() && targets.missesAField();
+        ClusterState state =
+                mayHaveMoreFields ? catalog.sync().join() : CutCatalog.after(taken, catalog, CompletableFuture::join);
+        boolean hasOwnNames = NamedCut.isName(askedCut());
+        if (!targets.holdAt(taken, atItsCut(state))
+                || !(hasOwnNames || targets.wereNamedSoAt(taken, catalog.formerNames()))) {
+            throw new Outdated();
+        }
     }
 
     @Override

@@ -73,11 +73,13 @@ record Scope(Targets targets, int place, List<String> nesting) {
 
     /** As {@link #field}, for a query, to which an index's aliases are values of {@code _index} too. */
     Optional<Field> queried(String name) {
-        return name.equals("_index")
-                ? Optional.of(new Field(
-                        new Mapping.Field(name, FieldType.KEYWORD, Map.of(FieldOption.ARRAY, "")),
-                        Sql.array(Type.TEXT, Targets.namesOf(index()).toList())))
-                : field(name);
+        if (!name.equals("_index")) {
+            return field(name);
+        }
+        targets.noteAliases();
+        return Optional.of(new Field(
+                new Mapping.Field(name, FieldType.KEYWORD, Map.of(FieldOption.ARRAY, "")),
+                Sql.array(Type.TEXT, Targets.namesOf(index()).toList())));
     }
 
     /** The field of that name, or else those of the object. */

@@ -109,7 +109,7 @@ public final class SearchEndpoints {
         boolean withSeqNos = request.flag("explain_cut");
         return new Reply.Streamed(
                 200,
-                json -> Reading.of(catalog, sessions, request, reading -> {
+                json -> Reading.of(catalog, cuts, sessions, request, reading -> {
                     Reply.Writer fields = work.apply(reading);
                     json.writeStartObject();
                     fields.write(json);
@@ -268,7 +268,7 @@ public final class SearchEndpoints {
     private Reply delete(Request request) {
         boolean refresh = Refresh.isAskedFor(request);
         ObjectNode body = bodyWith(DeleteByQuery.PARAMS, request);
-        return Reading.of(catalog, sessions, request, reading -> {
+        return Reading.of(catalog, cuts, sessions, request, reading -> {
             if (request.param("freshness").isEmpty()) {
                 reading.set("cutline.freshness", "latest");
             }

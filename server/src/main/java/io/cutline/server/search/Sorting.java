@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Type;
 import io.cutline.server.http.Json;
@@ -124,7 +125,7 @@ final class Sorting {
                 .orElseGet(() -> Sql.value(key.field().map(Field::type).orElse(Type.BIGINT), null));
         return key.nullsFirst() || key.missing().equals("_last") || key.field().isEmpty()
                 ? value
-                : Sql.of("coalesce(?, ?)", value, key.field().get().value(key.missing(), now));
+                : Sql.of("coalesce(?, ?)", value, read(key, key.missing()));
     }
 
     /** An ORDER BY of the {@link #columns}. Within one index the place is a constant, which would keep the shards from sorting. */
@@ -167,7 +168,10 @@ final class Sorting {
                     ? Sql.any(List.of(Sql.of("? IS NOT NULL", value), laterIfTied))
                     : Sql.all(List.of(isMissing, laterIfTied));
         }
-        Sql limit = read(key, Options.scalar(last, "search_after"));
+        String text = Options.scalar(last, "search_after");
+        // In quotes, digits go by the field's format, which may count seconds.
+        boolean byFormat = last.isTextual() && key.field().get().mapped().has(FieldOption.FORMAT);
+        Sql limit = byFormat ? key.field().get().value(text, now) : read(key, text);
         Sql beyond = Sql.of(key.descending() ? "? < ?" : "? > ?", value, limit);
         Sql tied = Sql.all(List.of(Sql.of("? = ?", value, limit), laterIfTied));
         boolean mayBeMissing = !key.nullsFirst() && !key.name().equals("_id");

@@ -9,7 +9,9 @@ import io.cutline.core.data.Mapping;
 import io.cutline.cut.Cut;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NamedCut;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -31,12 +33,20 @@ public final class Targets {
     private final List<String> names;
     private final boolean mayBeMissing;
     private final Caller caller;
+    private final String cutName;
     private final List<IndexInfo> indices;
     private final Set<String> fieldsUsed = new HashSet<>();
     private final Set<String> fieldsChecked = new HashSet<>();
+    private boolean readsAliases;
 
     /** @param names of indices and aliases, and patterns, with commas between them. After a pattern, a minus takes some away */
     Targets(String names, boolean mayBeMissing, Caller caller, ClusterState state) {
+        this(names, mayBeMissing, caller, state, "");
+    }
+
+    /** @param cutName by which a cut was asked for, if any was */
+    Targets(String names, boolean mayBeMissing, Caller caller, ClusterState state, String cutName) {
+        this.cutName = cutName;
         this.names = List.of((names.equals("_all") ? "*" : names).split(",", MAX_NAMES + 1));
         if (this.names.size() > MAX_NAMES) {
             throw ErrorCode.BAD_REQUEST.error("a search may list ", MAX_NAMES, " names");
@@ -64,10 +74,10 @@ public final class Targets {
     private List<IndexInfo> resolveIn(ClusterState state) {
         Map<String, IndexInfo> found = new TreeMap<>();
         for (String name : names) {
-            if (name.startsWith("-") && !name.equals(names.getFirst())) {
+            if (takesAway(name)) {
                 found.values().removeIf(index -> isCalled(name.substring(1), index));
             } else {
-                (name.contains("*") ? matching(name, state, caller) : named(state, name))
+                (name.contains("*") ? matchingAtCut(name, state) : named(state, name))
                         .forEach(index -> found.put(index.name(), index));
             }
         }
@@ -86,12 +96,21 @@ public final class Targets {
                 .toList();
     }
 
+    /** At a named cut a pattern means the indices of that cut. But an alias that it matches is never taken in part. */
+    private List<IndexInfo> matchingAtCut(String pattern, ClusterState state) {
+        Optional<NamedCut> cut = NamedCut.readyAs(cutName, state);
+        return matching(pattern, state, caller).stream()
+                .filter(index ->
+                        cut.isEmpty() || cut.get().covered(index).isPresent() || !Glob.matches(pattern, index.name()))
+                .toList();
+    }
+
     private static boolean isCalled(String pattern, IndexInfo index) {
         return namesOf(index).anyMatch(name -> Glob.matches(pattern, name));
     }
 
     static Stream<String> namesOf(IndexInfo index) {
-        return Stream.concat(Stream.of(index.name()), index.aliases().keySet().stream());
+        return FormerNames.namesOf(index).stream();
     }
 
     /** On each index, and on each alias by which one was named. */
@@ -118,11 +137,53 @@ public final class Targets {
         return indices.stream().mapToInt(index -> index.settings().shards()).sum();
     }
 
-    /** Whether any name is an alias or a pattern. */
-    boolean isIndirect() {
+    /** Whether any name is an alias or a pattern, or is missing. */
+    private boolean isIndirect() {
         return !names.stream()
                 .allMatch(
                         name -> indices.stream().anyMatch(index -> index.name().equals(name)));
+    }
+
+    /** Whether the answer rests on some index's not having a field. */
+    boolean missesAField() {
+        return indices.stream()
+                .anyMatch(index -> fieldsUsed.stream()
+                        .anyMatch(field -> index.mapping().field(field).isEmpty()));
+    }
+
+    /** Notes that the answer depends on the aliases of its indices, and not only on which those are. */
+    void noteAliases() {
+        readsAliases = true;
+    }
+
+    /** Whether no index was deleted, and no alias changed, in a way that would have given other hits at the cut. */
+    boolean wereNamedSoAt(Cut cut, FormerNames formerNames) {
+        return !(readsAliases || isIndirect())
+                || formerNames
+                        .since(cut.metadataVersion())
+                        .filter(all -> all.stream().noneMatch(this::differsBy))
+                        .isPresent();
+    }
+
+    private boolean differsBy(FormerNames.Former former) {
+        boolean was = caller.may(Right.READ, former.names().getFirst()) && includes(former.names());
+        boolean is = indices.stream().anyMatch(index -> index.uuid().equals(former.index()));
+        return was != is || (is && readsAliases);
+    }
+
+    /** The last name that matches decides. */
+    private boolean includes(List<String> called) {
+        for (String name : names.reversed()) {
+            String pattern = takesAway(name) ? name.substring(1) : name;
+            if (called.stream().anyMatch(own -> Glob.matches(pattern, own))) {
+                return !takesAway(name);
+            }
+        }
+        return false;
+    }
+
+    private boolean takesAway(String name) {
+        return name.startsWith("-") && !name.equals(names.getFirst());
     }
 
     /** Whether the names and the fields that were used mean at the cut what they were taken for. The state must be from after the cut. */

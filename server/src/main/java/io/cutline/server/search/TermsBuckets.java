@@ -51,7 +51,7 @@ record TermsBuckets(Input input, OptionalLong size, long leastCount, List<Order>
 
     @Override
     public Sql keyOf(Sql value) {
-        return value;
+        return input.keyOf(value);
     }
 
     @Override

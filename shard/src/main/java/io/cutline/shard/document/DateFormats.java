@@ -82,6 +82,7 @@ final class DateFormats {
             case "date_optional_time", "date_optional_time_nanos", "iso8601", "rfc3339_lenient" -> {
                 add(iso);
                 DateTimeFormatter withoutDay = pattern("uuuu[-M]");
+                formatters.add(withoutDay);
                 formats.add(
                         text -> WITHOUT_DAY.matcher(text).matches() ? DateParts.instant(withoutDay.parse(text)) : null);
             }

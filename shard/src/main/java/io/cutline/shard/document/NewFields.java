@@ -19,12 +19,16 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /** Finds what a source has beyond a mapping, and types it as OpenSearch's dynamic mapping does. */
 public final class NewFields {
     private static final String SLASHED = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis";
     private static final DateFormats SLASHED_DATES = new DateFormats(SLASHED);
     private static final String LONGEST_KEYWORD = "256";
+
+    /** A date field takes more than this, such as digits alone, but OpenSearch makes no date field for those. */
+    private static final Pattern LIKE_A_DATE = Pattern.compile("(?!0000)\\d{4}-\\d\\d(-\\d\\d(T[^\\[]+)?)?");
 
     private final Mapping mapping;
     private final Set<String> values = new HashSet<>();
@@ -161,6 +165,11 @@ public final class NewFields {
                 .orElse(usual);
     }
 
+    private static boolean isDate(String text) {
+        return LIKE_A_DATE.matcher(text).matches()
+                && DateFormats.DEFAULT.parse(text).isPresent();
+    }
+
     private static List<Mapping.Field> usualFieldsFor(JsonParser json, String path, boolean inArray)
             throws IOException {
         Map<FieldOption, String> options = new EnumMap<>(Map.of(FieldOption.COERCE, ""));
@@ -171,7 +180,7 @@ public final class NewFields {
             case VALUE_NUMBER_INT -> FieldType.LONG;
             case VALUE_NUMBER_FLOAT -> FieldType.FLOAT;
             case VALUE_TRUE, VALUE_FALSE -> FieldType.BOOLEAN;
-            default -> DateFormats.ISO.parse(Json.text(json)).isPresent() ? FieldType.DATE : FieldType.TEXT;
+            default -> isDate(Json.text(json)) ? FieldType.DATE : FieldType.TEXT;
         };
         if (type != FieldType.TEXT) {
             return List.of(new Mapping.Field(path, type, options));

@@ -13,6 +13,7 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -64,6 +65,18 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
         }
     }
 
+    /**
+     * Runs a read of a mapped file, and its check. The JVM cuts short a copy from a sector that cannot be read, and throws an
+     * InternalError a moment later, which is while the check fails.
+     */
+    static <T> T blamingDisk(Object file, IOSupplier<T> checkedRead) throws IOException {
+        try {
+            return checkedRead.get();
+        } catch (InternalError fault) {
+            throw new CorruptIndexException("a part of the file cannot be read", file.toString(), fault);
+        }
+    }
+
     static int blocksIn(long bytes) {
         return Math.toIntExact(Math.ceilDiv(bytes, BLOCK_BYTES));
     }
@@ -106,8 +119,14 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
         ahead.reach(start + at);
         // First, so that its miss of the CPU's cache overlaps the block's.
         int expected = file.checksums().get(number);
-        if (readBlock(source, number, block) != expected) {
-            var damage = new CorruptIndexException("block " + number + " has changed on disk", file.input());
+        try {
+            blamingDisk(file.input(), () -> {
+                if (readBlock(source, number, block) != expected) {
+                    throw new CorruptIndexException("block " + number + " has changed on disk", file.input());
+                }
+                return block;
+            });
+        } catch (CorruptIndexException damage) {
             file.onDamage().accept(damage);
             throw damage;
         }

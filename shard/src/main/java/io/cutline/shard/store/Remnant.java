@@ -12,25 +12,29 @@ import java.util.UUID;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.util.IOUtils;
 
 /** What is sound of a closed shard's last commit. No file is changed in place, so the folder may be of links to the original's. */
 public record Remnant(Path folder, UUID index) {
-    /** Whether it has every write up to this number, and is damaged only in what it keeps for pins. */
-    public boolean lacksOnlyArchives(long leastSeqNo) throws IOException {
+    /** Whether it has every write up to this number, and is damaged only in what it keeps for pins, or in one copy of its commit. */
+    public boolean lacksNoDocuments(long leastSeqNo) throws IOException {
         try (ShardFiles files = open()) {
-            CommitData commit = CommitData.from(files.verifyNewest().getUserData());
+            SegmentInfos segments = DamagedCommit.read(files);
+            CommitData commit = CommitData.from(segments.getUserData());
             return commit.progress().maxSeqNo() >= leastSeqNo
-                    && !damagedAmong(Archives.Listing.decode(commit.pins(), index), files)
-                            .isEmpty();
+                    && files.areSound(segments.files(false))
+                    && (!files.areSound(List.of(segments.getSegmentsFileName()))
+                            || !damagedAmong(Archives.Listing.decode(commit.pins(), index), files)
+                                    .isEmpty());
         } catch (CorruptIndexException _) {
             return false;
         }
     }
 
-    /** Drops the damaged archives, and the pins that see any of their rows. */
+    /** Mends the commit. Drops the damaged archives, and the pins that see any of their rows. */
     public void dropDamagedArchives() throws IOException {
         try (ShardFiles files = open()) {
-            SegmentInfos commit = files.readNewest();
+            SegmentInfos commit = mendCommit(files);
             Archives.Listing old = Archives.Listing.decode(CommitData.pinsIn(commit.getUserData()), index);
             List<Archive> damaged = damagedAmong(old, files);
             if (damaged.isEmpty()) {
@@ -58,9 +62,9 @@ public record Remnant(Path folder, UUID index) {
     public long dropDamagedSegments() throws IOException {
         long seqNo;
         try (ShardFiles files = open()) {
-            SegmentInfos commit = files.readNewest();
+            SegmentInfos commit = mendCommit(files);
             for (SegmentCommitInfo segment : List.copyOf(commit.asList())) {
-                if (!areSound(segment.files(), files)) {
+                if (!files.areSound(segment.files())) {
                     commit.remove(segment);
                 }
             }
@@ -80,20 +84,30 @@ public record Remnant(Path folder, UUID index) {
     private static List<Archive> damagedAmong(Archives.Listing listing, ShardFiles files) throws IOException {
         List<Archive> damaged = new ArrayList<>();
         for (Archive archive : listing.archives()) {
-            if (!areSound(archive.files(), files)) {
+            if (!files.areSound(archive.files())) {
                 damaged.add(archive);
             }
         }
         return damaged;
     }
 
-    private static boolean areSound(Collection<String> names, ShardFiles files) throws IOException {
-        try {
-            files.verify(names);
-            return true;
-        } catch (CorruptIndexException _) {
-            return false;
+    /** The index of the last log entry that the commit holds. */
+    public long logIndex() throws IOException {
+        try (ShardFiles files = open()) {
+            return CommitData.from(DamagedCommit.read(files).getUserData())
+                    .progress()
+                    .logIndex();
         }
+    }
+
+    private static SegmentInfos mendCommit(ShardFiles files) throws IOException {
+        SegmentInfos commit = DamagedCommit.read(files);
+        String name = commit.getSegmentsFileName();
+        if (!files.areSound(List.of(name))) {
+            IOUtils.deleteFilesIgnoringExceptions(files, name);
+            commit.commit(files);
+        }
+        return commit;
     }
 
     private ShardFiles open() throws IOException {

@@ -81,12 +81,33 @@ final class ShardFiles extends NRTCachingDirectory {
         BlockChecksums checksums = new BlockChecksums(CheckedInput.blocksIn(fileLength(name)));
         // Through a mapping of its own, or every page of every file would count as this process's memory.
         try (IndexInput once = super.openInput(name, IOContext.READONCE)) {
-            CheckedInput.takeChecksums(once, checksums);
-            return checksums;
+            return CheckedInput.blamingDisk(once, () -> {
+                CheckedInput.takeChecksums(once, checksums);
+                return checksums;
+            });
         } catch (IOException | RuntimeException e) {
             checksums.close();
             throw e;
         }
+    }
+
+    /** This is how Lucene makes a commit the newest. Its spare comes first, so that no crash leaves it without one. */
+    @Override
+    public void rename(String source, String dest) throws IOException {
+        boolean commits = dest.startsWith(IndexFileNames.SEGMENTS);
+        if (commits) {
+            SpareCommit.write(in, source, dest);
+        }
+        super.rename(source, dest);
+        if (commits) {
+            in.syncMetaData();
+            SpareCommit.dropAllBut(in, dest);
+        }
+    }
+
+    /** For a shard that came from a peer, a snapshot or an earlier build, or whose spare has rotted. Its commit must be sound. */
+    private void renewSpare() throws IOException {
+        SpareCommit.renew(in, SegmentInfos.getLastCommitSegmentsFileName(this));
     }
 
     long freeDiskBytes() {
@@ -106,6 +127,9 @@ final class ShardFiles extends NRTCachingDirectory {
      * threads may share stops them all for a moment. The files must just have been verified, and nothing else be reading them.
      */
     IndexWriter openWriter(IndexWriterConfig config) throws IOException {
+        if (holdsShard()) {
+            renewSpare();
+        }
         readingOnce = true;
         try {
             return new IndexWriter(this, config);
@@ -170,10 +194,19 @@ final class ShardFiles extends NRTCachingDirectory {
         }
     }
 
+    boolean areSound(Collection<String> names) throws IOException {
+        try {
+            verify(names);
+            return true;
+        } catch (CorruptIndexException _) {
+            return false;
+        }
+    }
+
     /** Lucene has many words for a damaged or missing file. The caller needs one. */
     private <T> T blamingDamage(IOSupplier<T> read) throws IOException {
         try {
-            return read.get();
+            return CheckedInput.blamingDisk(this, read);
         } catch (NoSuchFileException | FileNotFoundException | EOFException | IllegalArgumentException e) {
             throw new CorruptIndexException("damaged or missing file: " + e.getMessage(), toString(), e);
         }

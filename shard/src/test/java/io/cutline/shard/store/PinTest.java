@@ -110,10 +110,10 @@ class PinTest {
             newest = one.rows(ALL, 299);
         }
         Remnant remnant = new Remnant(folder, OneShard.INDEX);
-        assertThat(remnant.lacksOnlyArchives(299)).isFalse();
+        assertThat(remnant.lacksNoDocuments(299)).isFalse();
         RemnantTest.spoil(folder.resolve("kept-1-_0.cfs"));
-        assertThat(remnant.lacksOnlyArchives(299)).isTrue();
-        assertThat(remnant.lacksOnlyArchives(300)).isFalse();
+        assertThat(remnant.lacksNoDocuments(299)).isTrue();
+        assertThat(remnant.lacksNoDocuments(300)).isFalse();
 
         remnant.dropDamagedArchives();
         try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {

@@ -32,7 +32,7 @@ class RemnantTest {
         }
         spoil(folder.resolve(file));
         Remnant remnant = new Remnant(folder, OneShard.INDEX);
-        assertThat(remnant.lacksOnlyArchives(0)).isFalse();
+        assertThat(remnant.lacksNoDocuments(0)).isFalse();
 
         assertThat(remnant.dropDamagedSegments()).isEqualTo(154);
         try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {

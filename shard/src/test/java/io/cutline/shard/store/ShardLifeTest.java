@@ -285,7 +285,11 @@ class ShardLifeTest {
 
     private List<Path> files() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.sorted().toList();
+            List<Path> all = files.sorted().toList();
+            // All but the spare of the commit. Any older spare counts.
+            return all.stream()
+                    .filter(file -> all.stream().noneMatch(commit -> file.endsWith("spare-" + commit.getFileName())))
+                    .toList();
         }
     }
 

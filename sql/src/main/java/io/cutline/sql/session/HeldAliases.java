@@ -1,16 +1,18 @@
 package io.cutline.sql.session;
 
-import io.cutline.cut.Cut;
+import com.google.common.collect.Maps;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.NamedCut;
 import io.cutline.net.state.OtherClocks;
 import io.cutline.net.state.SavedView;
+import io.cutline.net.state.SavedViews;
 import io.cutline.net.state.ViewChange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,6 +23,12 @@ final class HeldAliases implements Catalog {
 
     /** Null unless they are held. */
     private volatile ClusterState held;
+
+    /** Null unless they are held, which they may be before any cut is. */
+    private volatile Map<String, SavedView> heldViews;
+
+    /** Whether a statement has relied on them. */
+    private boolean keepsViews;
 
     /** The name by which the held cut was asked for, or "". */
     private volatile String heldName = "";
@@ -48,12 +56,30 @@ final class HeldAliases implements Catalog {
         return held == null ? askedCut.get() : heldName;
     }
 
-    /** Does nothing if they are held already, or if this node has yet to hear of all that the cut has. */
-    void holdWith(Cut cut) {
-        ClusterState state = current.state();
-        if (held == null && state.version() >= cut.metadataVersion()) {
+    /** The node must have a state from after the cut. Does nothing if they are held already. */
+    synchronized void hold() {
+        if (held == null) {
             heldName = askedCut.get();
-            held = state;
+            held = current.state();
+        }
+        holdViews();
+    }
+
+    synchronized void holdViews() {
+        if (heldViews == null) {
+            heldViews = (held == null ? current.state() : held).views();
+        }
+    }
+
+    /** From now on the held views outlast {@link #letGo}, and these are among them. */
+    synchronized void keepViews(List<SavedView> read) {
+        keepsViews = heldViews != null;
+        if (keepsViews && !read.stream().map(SavedView::name).allMatch(heldViews::containsKey)) {
+            Map<String, SavedView> more = new HashMap<>(heldViews);
+            read.forEach(view -> more.putIfAbsent(view.name(), view));
+            // The transaction's own may yet be rolled back to a savepoint.
+            uncommitted.forEach(change -> more.compute(change.name(), (name, _) -> heldViews.get(name)));
+            heldViews = more;
         }
     }
 
@@ -62,8 +88,16 @@ final class HeldAliases implements Catalog {
         uncommitted = changes;
     }
 
-    void letGo() {
+    synchronized void letGo() {
         held = null;
+        if (!keepsViews) {
+            heldViews = null;
+        }
+    }
+
+    synchronized void forgetViews() {
+        keepsViews = false;
+        heldViews = null;
     }
 
     @Override
@@ -96,21 +130,35 @@ final class HeldAliases implements Catalog {
     private ClusterState asHeld(ClusterState now, String cutName) {
         ClusterState then = held;
         boolean isCurrent = then == null || then.version() == now.version();
-        ClusterState seen = isCurrent && uncommitted.isEmpty() ? now : withViewsOf(isCurrent ? now : then, now);
         Optional<NamedCut> named = cutName.isEmpty() ? Optional.empty() : NamedCut.readyAs(cutName, now);
         if (named.isPresent()) {
-            return named.get().laidOver(seen);
+            return named.get().laidOver(withOwnViews(now, isCurrent ? now : then));
         }
-        return isCurrent ? seen : seen.withEachIndex(index -> withAliasesIn(then, index));
+        return isCurrent
+                ? withOwnViews(now, now)
+                : withOwnViews(now.withEachIndex(index -> withAliasesIn(then, index)), then);
     }
 
-    /** A view that has been created since is there too. */
-    private ClusterState withViewsOf(ClusterState then, ClusterState now) {
+    /**
+     * A view that has been created since is there too, unless its name was a table's at the cut. A table that has taken the name of a
+     * held view is not.
+     */
+    private ClusterState withOwnViews(ClusterState now, ClusterState atCut) {
+        Map<String, SavedView> own = Objects.requireNonNullElse(heldViews, now.views());
+        if (uncommitted.isEmpty() && own.equals(now.views())) {
+            return now;
+        }
         Map<String, SavedView> views = new HashMap<>(now.views());
-        views.putAll(then.views());
+        views.keySet()
+                .removeIf(name -> !own.containsKey(name)
+                        && !SavedViews.indicesNamed(atCut, name).isEmpty());
+        views.putAll(own);
         uncommitted.forEach(
                 change -> views.compute(change.name(), (_, _) -> change.after().orElse(null)));
-        return now.withViews(views);
+        return now.withViews(views)
+                .withOnly(name -> !own.containsKey(name))
+                .withEachIndex(index -> index.withAliases(
+                        Maps.filterKeys(index.aliases(), alias -> !own.containsKey(alias)), index.aliasedIn()));
     }
 
     private static IndexInfo withAliasesIn(ClusterState then, IndexInfo index) {

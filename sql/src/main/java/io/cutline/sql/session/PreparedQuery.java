@@ -151,4 +151,9 @@ final class PreparedQuery implements Prepared {
     public boolean isEmpty() {
         return false;
     }
+
+    @Override
+    public boolean isQuery() {
+        return true;
+    }
 }

@@ -4,11 +4,13 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.Memory;
 import io.cutline.cut.Cut;
+import io.cutline.cut.CutCatalog;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.net.state.ClusterState;
@@ -101,7 +103,7 @@ final class Queries implements QueryResult.Owner {
         }
         ClockCheck clock = new ClockCheck(host.cuts(), !indices.isEmpty(), watch);
         try (Snapshot snapshot = transaction.snapshot(List.copyOf(indices.values()), leastVersion, watch)) {
-            return all.stream().allMatch(query -> stillFits(query, snapshot, watch)) && clock.wasRight(_ -> {});
+            return all.stream().allMatch(query -> fit(query, snapshot, watch).isPresent()) && clock.wasRight(_ -> {});
         }
     }
 
@@ -123,6 +125,7 @@ final class Queries implements QueryResult.Owner {
         Snapshot snapshot =
                 transaction.isYetToHoldCut() ? vouchedSnapshot(query, clock, watch) : snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
+        transaction.keepViews(compiled.views());
         if (compiled.mode() == Statement.Mode.EXPLAIN) {
             try (snapshot) {
                 List<String> lines = host.engine().explain(bind(query.planned(), values, snapshot));
@@ -241,8 +244,9 @@ final class Queries implements QueryResult.Owner {
                 if (indices.isPresent()) {
                     Snapshot snapshot = transaction.snapshot(
                             indices.get(), query.planned().compiled().aliasedIn(indices.get()), watch);
-                    if (stillFits(query, snapshot, watch)) {
-                        return snapshot;
+                    Optional<List<IndexInfo>> fitted = fit(query, snapshot, watch);
+                    if (fitted.isPresent()) {
+                        return snapshot.of(fitted.get());
                     }
                     snapshot.close();
                 }
@@ -256,29 +260,36 @@ final class Queries implements QueryResult.Owner {
         }
     }
 
-    /** A node that is out of touch may hold a cut of an index that has since been deleted, so only a leased state will do. */
-    private boolean stillFits(PreparedQuery query, Snapshot snapshot, CancellationToken watch) {
-        Compiled compiled = query.planned().compiled();
+    /** Gives the query's indices if its plan fits the cut, or can be made to. Otherwise it needs another plan, and then another cut. */
+    private Optional<List<IndexInfo>> fit(PreparedQuery query, Snapshot snapshot, CancellationToken watch) {
         try {
-            return !compiled.needsLease() || fitsLeased(query, snapshot.cut(), watch);
+            return query.planned().compiled().needsLease()
+                    ? fitLeased(query, snapshot.cut(), watch)
+                    : Optional.of(List.of());
         } catch (RuntimeException e) {
             snapshot.close();
             throw e;
         }
     }
 
-    /** An alias is the cut's if a state at least as new as the cut's shows no change to it since. */
-    private boolean fitsLeased(PreparedQuery query, Cut cut, CancellationToken watch) {
-        Compiled compiled = query.planned().compiled();
-        ClusterState state = watch.await(host.catalog().leased());
-        if (!compiled.aliases().isEmpty() && state.version() < cut.metadataVersion()) {
-            state = watch.await(host.catalog().sync().copy());
+    /** An alias is the cut's if a state from after the cut shows no change to it since before the cut. */
+    private Optional<List<IndexInfo>> fitLeased(PreparedQuery query, Cut cut, CancellationToken watch) {
+        ClusterState leased = CutCatalog.after(cut, host.catalog(), watch::await);
+        AskedCut.requireUndeleted(cut, leased);
+        ClusterState state = transaction.holdNames() ? host.catalog().state() : leased;
+        Optional<List<IndexInfo>> fitting = query.indicesIn(state);
+        if (fitting.isEmpty() && withAnyNewFields(query, state).isPresent()) {
+            // The cut stays, since the next might bring new fields again. Fields that come after this plan are later
+            // than the cut.
+            query.planAgain(watch);
+            fitting = withAnyNewFields(query, host.catalog().state());
         }
-        AskedCut.requireUndeleted(cut, state);
-        transaction.holdAliases(cut);
-        return query.indicesIn(state)
-                .filter(indices -> compiled.aliasedIn(indices) <= cut.metadataVersion())
-                .isPresent();
+        return fitting.filter(indices -> indices.stream().allMatch(cut::covers))
+                .filter(indices -> query.planned().compiled().aliasedIn(indices) <= cut.metadataVersion());
+    }
+
+    private static Optional<List<IndexInfo>> withAnyNewFields(PreparedQuery query, ClusterState state) {
+        return query.planned().compiled().indicesIn(state, Mapping::startsWith);
     }
 
     private Optional<List<IndexInfo>> indicesOf(PreparedQuery query) {

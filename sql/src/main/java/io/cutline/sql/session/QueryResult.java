@@ -71,7 +71,7 @@ final class QueryResult implements Result {
     private final ClockCheck clock;
     private Run run;
     private final Rerun rerun;
-    private boolean passedOverCut;
+    private boolean keepsCut;
     private Optional<CutlineException> firstFailure = Optional.empty();
     private boolean answering;
     private boolean closed;
@@ -82,7 +82,7 @@ final class QueryResult implements Result {
     /** If so, the next rows have had their effects. */
     private boolean givenBack;
 
-    /** @param rerun is used only before any row, and at most once for a newer cut */
+    /** @param rerun is used only before any row or suspension, and at most once for a newer cut */
     QueryResult(
             Run run,
             Rerun rerun,
@@ -131,11 +131,15 @@ final class QueryResult implements Result {
             }
             return next;
         } catch (RuntimeException e) {
-            watch.failed(e);
-            close();
-            owner.failed();
-            throw CutlineException.of(e);
+            throw failing(e);
         }
+    }
+
+    private CutlineException failing(RuntimeException failure) {
+        watch.failed(failure);
+        close();
+        owner.failed();
+        return CutlineException.of(failure);
     }
 
     @Override
@@ -157,6 +161,16 @@ final class QueryResult implements Result {
     @Override
     public void suspend() {
         if (!closed) {
+            // A cursor's cut is settled here. By its first fetch the session may have other settings, or another
+            // transaction.
+            try {
+                while (!clock.wasRight(run::cancel)) {
+                    startOver();
+                }
+            } catch (RuntimeException e) {
+                throw failing(e);
+            }
+            keepsCut = true;
             suspended = true;
             owner.suspended(watch);
         }
@@ -179,15 +193,19 @@ final class QueryResult implements Result {
     private Optional<Batch> nextVouchedBatch() {
         Optional<Batch> next = nextBatch();
         while (!clock.wasRight(run::cancel)) {
-            try (Run _ = run) {
-                run = rerun.start(false)
-                        .orElseThrow(() -> ErrorCode.CUT_UNAVAILABLE.error(
-                                "the query's columns changed while this node stood still"));
-            }
-            watch.onCancel(run::cancel);
+            startOver();
             next = nextBatch();
         }
         return next;
+    }
+
+    private void startOver() {
+        try (Run _ = run) {
+            run = rerun.start(false)
+                    .orElseThrow(() ->
+                            ErrorCode.CUT_UNAVAILABLE.error("the query's columns changed while this node stood still"));
+        }
+        watch.onCancel(run::cancel);
     }
 
     private Optional<Batch> nextBatch() {
@@ -209,8 +227,8 @@ final class QueryResult implements Result {
         }
         // The shards may have dropped the cut while this node was paused or cut off, and so could not lease it.
         Optional<Run> atNewerCut =
-                failure.code() == ErrorCode.CUT_UNAVAILABLE && !passedOverCut ? rerun.start(true) : Optional.empty();
-        passedOverCut = true;
+                failure.code() == ErrorCode.CUT_UNAVAILABLE && !keepsCut ? rerun.start(true) : Optional.empty();
+        keepsCut = true;
         atNewerCut.ifPresent(_ -> run.close());
         return atNewerCut;
     }

@@ -32,6 +32,11 @@ record Snapshot(Optional<CutReport> report, Runnable release) implements AutoClo
         };
     }
 
+    /** Takes this one's place, with the indices as a later state has them. */
+    Snapshot of(List<IndexInfo> indices) {
+        return new Snapshot(report.map(taken -> new CutReport(taken.cut(), taken.ageMillis(), indices)), release);
+    }
+
     Cut cut() {
         return report.map(CutReport::cut).orElse(NO_CUT);
     }

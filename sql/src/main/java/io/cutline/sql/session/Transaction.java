@@ -1,10 +1,10 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.SavedView;
 import io.cutline.net.state.ViewChange;
 import io.cutline.sql.Session;
 import io.cutline.sql.ViewStore;
@@ -33,6 +33,7 @@ final class Transaction {
     private boolean hasQueried;
     private HeldCut held;
     private boolean borrowsCut;
+    private boolean borrowsViews;
 
     /** Null outside a transaction. */
     private Savepoints savepoints;
@@ -99,6 +100,9 @@ final class Transaction {
         }
         state = State.NONE;
         number++;
+        if (!borrowsViews) {
+            host.aliases().forgetViews();
+        }
         dropCut();
         views.dropRolledBack();
         views.commit();
@@ -204,8 +208,11 @@ final class Transaction {
 
     /** Whether it will keep the next cut that it takes. */
     boolean isYetToHoldCut() {
-        return held == null
-                && state != State.NONE
+        return held == null && isRepeatable();
+    }
+
+    private boolean isRepeatable() {
+        return state != State.NONE
                 && !settings.get(Setting.TRANSACTION_ISOLATION).startsWith("read ");
     }
 
@@ -249,10 +256,23 @@ final class Transaction {
         return held.read(wanted);
     }
 
-    /** For a statement that has its cut and a lease on the metadata. If the cut is held, so are the aliases from now on. */
-    void holdAliases(Cut cut) {
+    /**
+     * For a statement that has its cut, and a state from after that. If reads are repeatable, it holds the views, and with a cut the
+     * aliases, until {@link #dropCut}. Returns whether they are.
+     */
+    boolean holdNames() {
         if (held != null) {
-            host.aliases().holdWith(cut);
+            host.aliases().hold();
+        } else if (isRepeatable()) {
+            host.aliases().holdViews();
+        }
+        return held != null || isRepeatable();
+    }
+
+    /** For a statement that will run. If reads are repeatable, its views and those that are held stay as they are to the end. */
+    void keepViews(List<SavedView> read) {
+        if (held != null || isRepeatable()) {
+            host.aliases().keepViews(read);
         }
     }
 
@@ -279,12 +299,15 @@ final class Transaction {
         began = other.began;
         held = other.held;
         borrowsCut = held != null;
+        borrowsViews = true;
     }
 
     void dropCut() {
         if (held != null && !borrowsCut) {
             held.close();
             held = null;
+            host.aliases().letGo();
+        } else if (!borrowsViews) {
             host.aliases().letGo();
         }
     }

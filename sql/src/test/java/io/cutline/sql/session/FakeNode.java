@@ -70,6 +70,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
     boolean cutsStall;
     boolean rowsStall;
     boolean catalogLags;
+    boolean assemblerLags;
     boolean leaseLapsed;
     CompletableFuture<Void> renewal = CompletableFuture.completedFuture(null);
     int leasesAwaited;
@@ -236,7 +237,13 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
         Map<UUID, Cut.Numbers> numbers = new HashMap<>();
         cutId++;
         agreed.indices().values().forEach(index -> numbers.put(index.uuid(), new Cut.Numbers(0, new long[] {cutId})));
-        Cut cut = new Cut(cutId, numbers, agreed.version());
+        Cut cut = new Cut(
+                cutId,
+                numbers,
+                (assemblerLags ? known : agreed).version(),
+                List.of(),
+                Optional.empty(),
+                agreed.version());
         afterAcquiring.run();
         leases.incrementAndGet();
         return CompletableFuture.completedFuture(new CutLease() {

@@ -43,6 +43,11 @@ final class Templates {
             String path = "/" + template.endpoint() + "/" + URLEncoder.encode(template.name(), StandardCharsets.UTF_8);
             RestClient.Response response =
                     rest.put(path + "?create=true", template.body().toString());
+            if (response.status() == BAD_REQUEST && response.body().contains("is not supported")) {
+                // It has a value that was ignored when it was stored, and that a new template is refused for.
+                response = rest.put(
+                        path + "?create=true&from_backup=true", template.body().toString());
+            }
             if (response.status() / 100 == 4) {
                 System.out.printf(
                         "The template %s was not restored: %s%n",

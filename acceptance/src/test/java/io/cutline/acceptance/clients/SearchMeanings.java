@@ -1,0 +1,128 @@
+package io.cutline.acceptance.clients;
+
+import static io.cutline.acceptance.clients.SearchTwins.json;
+
+import io.cutline.tools.client.RestClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** For each type of field, values near the edges of its rules, and searches whose answers show how those are read. The field is {@code f}. */
+record SearchMeanings(String name, String mappings, List<String> values, List<String> searches) {
+    private static final String DATES =
+            "'2023-12-31T23:00:00Z' '2024-01-01T03:00:00Z' '2024-01-01T12:00:00Z' '2024-02-15' '2024-03-01T02:00:00Z'"
+                    + " '2024-03-01T12:00:00.500Z' '2024-03-31T22:30:00Z' '2024-06-30T21:30:00Z' '2024-06-30T23:30:00Z' null";
+
+    static Stream<SearchMeanings> all() {
+        SearchMeanings dates = of("dates", "'date'", DATES).comparing("'2024-03' 2024 '2024-03-01T12' 1709294400500");
+        for (String zone : List.of("America/New_York", "CET", "EET", "WET", "MET", "+05:30", "GMT+3", "EST5EDT")) {
+            String inZone = ", 'time_zone': '" + zone + "'";
+            dates.ranges("'2024-03||/M' '2024||/y' '2024-03' '2024'", inZone)
+                    .aggregating("date_histogram", ", 'calendar_interval': 'month', 'missing': '2023-11'" + inZone);
+        }
+        return Stream.of(
+                dates.aggregating("min", ", 'missing': '1960-02-01', 'format': 'yyyy-dd-MM'"),
+                of(
+                                "skipped-day",
+                                "'date'",
+                                "'2011-12-29T09:00:00Z' '2011-12-30T09:00:00Z' '2011-12-30T11:00:00Z' '2011-12-31T11:00:00Z'")
+                        .ranges(
+                                "'2011-12-29' '2011-12-30' '2011-12-30||/d' '2011-12-29||/d' '2011-12-31||-1d/d' '2011-12-30T12'",
+                                ", 'time_zone': 'Pacific/Apia'")
+                        .aggregating("date_histogram", ", 'calendar_interval': 'day', 'time_zone': 'Pacific/Apia'"),
+                of(
+                                "nanos",
+                                "'date_nanos'",
+                                "'2024-03-01T12:00:00.0001Z' '2024-03-01T12:00:00.0005Z' '2024-03-01T12:00:00.001Z'")
+                        .comparing("1709294400000 '2024-03-01T12:00:00.0005Z'")
+                        .aggregating("terms", "")
+                        .aggregating("cardinality", ""),
+                of("cents", "'scaled_float', 'scaling_factor': 100", "3.29 3.3000000000000003 3.31 19.999 -3.3")
+                        .comparing("3.3000000000000003 3.304 3.296 -3.304 19.999"),
+                of("quarters", "'scaled_float', 'scaling_factor': 4", "3 3.3 3.5")
+                        .comparing("3.3 3.2"),
+                of(
+                                "floats",
+                                "'float'",
+                                "3.3 3.3000000000000003 3.3000002 0.10000000149011612 -0.1 0 1 16777217 16777219 1e-45")
+                        .comparing("3.3 0.1 -0.10000000149011612 0 0.99999999 16777216 16777220 1.4e-45"),
+                of("halves", "'half_float'", "3.3 3.301 3.302 2049 -2.5 0.00001")
+                        .comparing("3.3 3.301 2048 -2.5 0.00001001"),
+                of("wholes", "'long'", "-1 0 1 9007199254740993").comparing("0.5 -0.5 '1.0' '9007199254740993'"),
+                of("keywords", "'keyword'", "'1.1' '1.10' 'a'")
+                        .asking("{'term': {'f': 1.10}}")
+                        .asking("{'bool': {'must_not': {'term': {'f': 'a'}}, 'minimum_should_match': 1}}")
+                        .asking("{'bool': {'filter': {'term': {'f': 'a'}}, 'minimum_should_match': 1}}"),
+                of(
+                                "addresses",
+                                "'ip'",
+                                "'10.0.0.1' '::ffff:10.0.0.1' '0:0:0:0:0000:FFFF:0a00:0001' '::10.0.0.1' '::ffff:a00:0' '10.0.0.2'")
+                        .asking("{'term': {'f': '10.0.0.1'}}")
+                        .asking("{'terms': {'f': ['10.0.0.0', '10.0.0.2']}}"),
+                dynamic("month", "'2024-03'"),
+                dynamic("comma", "'2024-03-01T10:00:00,123Z'"),
+                dynamic("region", "'2024-03-01T10:00:00Europe/Paris'"),
+                dynamic("day-with-zone", "'2024-03-01Z'"));
+    }
+
+    private static SearchMeanings of(String name, String type, String values) {
+        return new SearchMeanings(
+                name, "{'properties': {'f': {'type': " + type + "}}}", words(values), new ArrayList<>());
+    }
+
+    private static SearchMeanings dynamic(String name, String value) {
+        return new SearchMeanings(name, "{'dynamic': true}", List.of(value), new ArrayList<>())
+                .asking("{'term': {'f': " + value + "}}");
+    }
+
+    private static List<String> words(String text) {
+        return List.of(text.split(" ", -1));
+    }
+
+    private SearchMeanings searching(String search) {
+        searches.add(search);
+        return this;
+    }
+
+    private SearchMeanings asking(String query) {
+        return searching("{'size': 50, '_source': false, 'sort': '_id', 'query': " + query + "}");
+    }
+
+    private SearchMeanings comparing(String terms) {
+        words(terms).forEach(term -> asking("{'term': {'f': " + term + "}}"));
+        return asking("{'terms': {'f': " + words(terms) + "}}").ranges(terms, "");
+    }
+
+    private SearchMeanings ranges(String bounds, String options) {
+        for (String side : List.of("gt", "gte", "lt", "lte")) {
+            words(bounds).forEach(bound -> asking("{'range': {'f': {'%s': %s%s}}}".formatted(side, bound, options)));
+        }
+        return this;
+    }
+
+    private SearchMeanings aggregating(String kind, String options) {
+        return searching("{'size': 0, 'aggs': {'a': {'%s': {'field': 'f'%s}}}}".formatted(kind, options));
+    }
+
+    List<String> differences(RestClient ours, RestClient theirs) {
+        SearchTwins twins = new SearchTwins(ours, theirs, "meaning-" + name);
+        StringBuilder bulk = new StringBuilder();
+        for (int id = 0; id < values.size(); id++) {
+            bulk.append("{'index': {'_id': '%d'}}\n{'f': %s}\n".formatted(id, values.get(id)));
+        }
+        for (RestClient rest : List.of(ours, theirs)) {
+            rest.put("/" + twins.prefix(), json("{'mappings': " + mappings + "}"))
+                    .require();
+            rest.post("/" + twins.prefix() + "/_bulk?refresh=true", json(bulk.toString()))
+                    .require();
+        }
+        return searches.stream()
+                .flatMap(search -> twins.compare("", search).stream())
+                .toList();
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,129 @@
+package io.cutline.cluster.data;
+
+import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Codec;
+import io.cutline.raft.ClosedLog;
+import io.cutline.raft.recovery.Machine.Position;
+import io.cutline.shard.Lookup;
+import io.cutline.shard.Shard;
+import io.cutline.shard.Version;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Replays a log into a shard that has lost some of its documents.
+ *
+ * <p>The log has requests, and not their outcomes. A write to an id that is now unknown may or may not have taken a sequence number,
+ * so later rows may have had other numbers than they get here, and clients' conditions name those. This keeps bounds on the
+ * difference, and takes a condition for met if it lies within them.
+ */
+final class PartialReplay implements ClosedLog.Entries {
+    /** The numbers that a replayed row may have had at first. */
+    private record Numbers(long least, long most) {}
+
+    private final Shard shard;
+    private final int number;
+    private final long heldIndex;
+    private final Map<String, Numbers> replayed = new HashMap<>();
+    private Mapping mapping;
+    private Numbers last;
+
+    /** @param heldIndex that of the last entry which the shard's segments were made of */
+    PartialReplay(Shard shard, int number, Mapping mapping, long heldIndex) {
+        this.shard = shard;
+        this.number = number;
+        this.mapping = mapping;
+        this.heldIndex = heldIndex;
+        // With no commit left, nothing says how far the numbers had got.
+        long heldSeqNo = heldIndex < 0 ? Long.MAX_VALUE / 2 : shard.maxSeqNo();
+        last = new Numbers(shard.maxSeqNo(), heldSeqNo);
+    }
+
+    @Override
+    public void accept(Position position, byte[] bytes) throws IOException {
+        WriteEntry entry = Codec.of(WriteEntry.class).decode(bytes);
+        entry.mapping().filter(sent -> sent.isNewerThan(mapping)).ifPresent(newer -> mapping = newer);
+        if (position.index() <= heldIndex) {
+            return;
+        }
+        Shard.Stamp stamp = new Shard.Stamp(position.index(), position.term(), entry.timeMillis());
+        List<Write> writes = entry.parts().stream()
+                .flatMap(part -> part.shards().stream())
+                .filter(own -> own.shard() == number)
+                .flatMap(own -> own.writes().stream())
+                // The shard's pins and epochs went with its damaged segments.
+                .filter(write -> !(write instanceof Write.Renumber || write instanceof Write.Pinning))
+                .toList();
+        for (Write write : writes) {
+            apply(stamp, write);
+        }
+    }
+
+    private void apply(Shard.Stamp stamp, Write write) throws IOException {
+        Lookup old = shard.get(write.id());
+        Optional<Write.Expected> condition = conditionOf(write);
+        boolean met = condition
+                .filter(expected -> mayHaveMet(expected, write.id(), old))
+                .isPresent();
+        Numbers was = replayed.get(write.id());
+        if (condition.isPresent() && was != null && !met) {
+            // It was refused, and might match the row's new number by chance.
+            return;
+        }
+        boolean inDoubt = old instanceof Lookup.Found
+                ? met && was != null && was.least() < was.most()
+                : !(write instanceof Write.Index index
+                        && condition.isEmpty()
+                        && index.external().isEmpty());
+        long before = shard.maxSeqNo();
+        WriteResult result = shard.apply(stamp, mapping, List.of(met ? withoutCondition(write) : write))
+                .getFirst();
+        if (shard.maxSeqNo() > before) {
+            // Of several writes with one condition, only the first was taken.
+            long least = Math.max(last.least(), met ? condition.orElseThrow().seqNo() : -1) + 1;
+            replayed.put(write.id(), new Numbers(least, last.most() + 1));
+            last = new Numbers(last.least() + (inDoubt ? 0 : 1), last.most() + 1);
+        } else if (inDoubt && !(result instanceof WriteResult.Unchanged)) {
+            last = new Numbers(last.least(), last.most() + 1);
+        }
+    }
+
+    private boolean mayHaveMet(Write.Expected expected, String id, Lookup old) {
+        Numbers numbers = replayed.get(id);
+        if (numbers == null) {
+            return old instanceof Lookup.Missing && expected.seqNo() <= last.most();
+        }
+        return old instanceof Lookup.Found(Version version, byte[] _)
+                && expected.isMetBy(new Version(
+                        Math.clamp(expected.seqNo(), numbers.least(), numbers.most()),
+                        version.term(),
+                        version.number()));
+    }
+
+    private static Optional<Write.Expected> conditionOf(Write write) {
+        return switch (write) {
+            case Write.Index index -> index.expected();
+            case Write.Update update -> update.expected();
+            case Write.UpdateBySpelling update -> update.expected();
+            case Write.Delete delete -> delete.expected();
+            default -> Optional.empty();
+        };
+    }
+
+    private static Write withoutCondition(Write write) {
+        return switch (write) {
+            case Write.Index index -> new Write.Index(index.id(), index.source(), Optional.empty(), index.external());
+            case Write.Update update ->
+                new Write.Update(update.id(), update.doc(), update.upsert(), Optional.empty(), update.detectNoop());
+            case Write.UpdateBySpelling update ->
+                new Write.UpdateBySpelling(update.id(), update.doc(), update.upsert(), Optional.empty());
+            case Write.Delete delete -> new Write.Delete(delete.id(), Optional.empty(), delete.external());
+            default -> write;
+        };
+    }
+}

@@ -1,0 +1,102 @@
+package io.cutline.cluster.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.NodeConfig;
+import io.cutline.core.data.Mapping;
+import io.cutline.net.state.GroupChange;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes that reach the metadata's leader when the cluster has moved on. No replica runs here, so no move ends by itself. */
+class LateChangesTest {
+    private static final List<String> NODES = List.of("n0", "n1", "n2");
+    private static final GroupInfo VOTERS = GroupInfo.unstarted(new UUID(0, 1), 0, 0, NODES);
+
+    private final Simulation sim = new Simulation(1);
+    private final Map<String, MetadataClient> clients = new TreeMap<>();
+    private MetadataReplica replica;
+
+    @BeforeEach
+    void form(@TempDir Path folder) throws IOException {
+        SimNode leader = sim.start("n0");
+        var service = new MetadataService(
+                leader, new InstantLog(leader), leader, Duration.ofHours(1), NodeConfig.WRITE_LEASE, sim.random());
+        replica = (MetadataReplica) service.open(folder, VOTERS, _ -> {});
+        for (String name : NODES) {
+            SimNode node = name.equals("n0") ? leader : sim.start(name);
+            var client = new MetadataClient(
+                    new NodeInfo(name, name, "", "", "", true, false), node, node, () -> Optional.of(VOTERS));
+            clients.put(name, client);
+            client.start(_ -> true, () -> true, _ -> {});
+        }
+        sim.run(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void theEndOfAMoveThatWasCalledOffDoesNotEndTheNextAttempt() {
+        create(new UUID(0, 2));
+        submit("n0", new Command.Drain("n1", true));
+        GroupInfo first = group();
+        submit("n0", new Command.Drain("n1", false));
+        submit("n0", new Command.ChangeGroups(List.of(new GroupChange(group(), group().settledOn(List.of("n1"))))));
+        submit("n0", new Command.Drain("n1", true));
+        assertThat(group().target()).isEqualTo(first.target()).doesNotContain("n1");
+
+        submit("n2", new Command.ChangeGroups(List.of(new GroupChange(first, first.arrived()))));
+
+        assertThat(group().members()).containsExactly("n1");
+    }
+
+    @Test
+    void aDeletionSparesTheNextIndexOfItsName() {
+        create(new UUID(0, 3));
+
+        assertThat(submit("n2", new Command.DeleteIndex("i", Optional.of(new UUID(0, 2)))))
+                .isCompletedExceptionally();
+        assertThat(replica.state().indices()).containsKey("i");
+    }
+
+    @Test
+    void aDrainLetsWritesRestOnOneDiskOnlyIfItLeavesOneNode() {
+        IndexInfo index = create(new UUID(0, 2)).withSettings(new IndexSettings(1, 2, 1));
+        submit("n0", new Command.Drain("n2", true));
+        assertThat(replica.state().awaitsSecondReplica(index, group())).isTrue();
+
+        submit("n0", new Command.Drain("n0", true));
+        assertThat(replica.state().awaitsSecondReplica(index, group())).isFalse();
+    }
+
+    private IndexInfo create(UUID uuid) {
+        var group = new GroupInfo(new UUID(1, 1), 0, 1, List.of("n1"), List.of("n1"));
+        var index = new IndexInfo("i", uuid, 0, true, new IndexSettings(1, 0, 1), Mapping.EMPTY, List.of(group));
+        submit("n0", new Command.CreateIndex(index));
+        return index;
+    }
+
+    private GroupInfo group() {
+        return replica.state().requireIndex("i").groups().getFirst();
+    }
+
+    private CompletableFuture<Long> submit(String node, Command command) {
+        CompletableFuture<Long> version = clients.get(node).submit(command);
+        sim.run(Duration.ofSeconds(2));
+        return version;
+    }
+}

@@ -1,0 +1,23 @@
+package io.cutline.cut;
+
+import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives a read the metadata that goes with its cut. Cuts and states reach a node by different ways, so either may be ahead. */
+public final class CutCatalog {
+    private CutCatalog() {}
+
+    /** Waits for a state in the reader's own way, on the reader's thread. */
+    public interface Wait {
+        ClusterState until(CompletableFuture<ClusterState> state);
+    }
+
+    /** A leased state from after the cut's instant, and so with every index and field of its rows. Only a node that lags sends a message. */
+    public static ClusterState after(Cut cut, Catalog catalog, Wait wait) {
+        ClusterState leased = wait.until(catalog.leased());
+        return leased.version() >= Math.max(cut.metadataVersion(), cut.postedVersion())
+                ? leased
+                : wait.until(catalog.sync().copy());
+    }
+}

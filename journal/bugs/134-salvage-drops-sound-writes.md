@@ -1,0 +1,15 @@
+# Salvage dropped sound segments and logged writes
+
+**Found by** a model's independent test of the cluster, from two known losses.
+
+**How it showed.** A flaw in `segments_N` cost 2,950 sound documents. One in a small segment cost 100 logged writes, and brought back 50 deleted documents.
+
+**Cause.** Only the commit says which segments count, and Lucene cannot read it if one `.si` file is damaged. The log was not replayed into a damaged shard.
+
+**Fix.** Each commit has a `SpareCommit`, and `DamagedCommit` reads past a damaged `.si`. `PartialReplay` replays the log over the sound segments, and keeps bounds on how far its numbers differ from the first run's, so that conditions still hold. Rebuilding the commit from the segments was rejected untried: they do not say how far in the log they reach.
+
+**Test.** `SalvageTest` and `one_flaw_in_each_kind_of_file.py` no longer allow these losses. `k1_k2_salvage_drops_sound_writes.py` showed them.
+
+**Cost.** One more small file and sync for each commit of a shard. It was not timed.
+
+**Left.** The log has no outcomes. A write that a lost document had refused may take effect, and so may a stale condition within the bounds. Entries after a flaw in the log are dropped. A commit that was damaged before this version first opened it has no spare.

@@ -1,0 +1,15 @@
+# The only copies of some writes were deleted
+
+**Found by** a model's independent test of the cluster, from a known loss.
+
+**How it showed.** After `accept-data-loss` and 60 new writes, two returning replicas with 40 acknowledged writes were deleted.
+
+**Cause.** Logs were compared by length. Files in `damaged/` were deleted with no comparison.
+
+**Fix.** `Holdings` reads a replica's lineage. It is deleted, also from `damaged/`, only if a sound peer has applied its last write. Otherwise it moves to `forgotten/`. A salvage that drops documents forgets its lineage, so it contains nobody.
+
+**Test.** `LastCopyTest`, and `k6_given_up_replicas_are_deleted.py`.
+
+**Cost.** A deletion reads the log, and waits up to 10 s for peers to apply theirs. More replicas may be kept.
+
+**Left.** Health does not name what is in `forgotten/`, and no command takes it back. The metadata's replicas are still compared by length, and a damaged log only up to its flaw and by its commit mark.

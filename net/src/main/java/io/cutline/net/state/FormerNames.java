@@ -1,0 +1,65 @@
+package io.cutline.net.state;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * What indices were called before they were deleted or their aliases changed, as far back as this node remembers. A state shows no
+ * trace of a name that is gone, though a pattern at an earlier cut would match it. A change may be dated too late, and never too
+ * early. Thread-safe.
+ */
+public final class FormerNames {
+    private static final int MOST_NAMES = 50_000;
+
+    /**
+     * An index as it was called.
+     *
+     * @param names its own, and then its aliases
+     * @param untilVersion the first version of the metadata in which this node saw it otherwise
+     */
+    public record Former(UUID index, List<String> names, long untilVersion) {}
+
+    private final Deque<Former> formers = new ArrayDeque<>();
+    private long knownSinceVersion;
+    private int names;
+
+    /** Its own name, and then its aliases. */
+    public static List<String> namesOf(IndexInfo index) {
+        return Stream.concat(Stream.of(index.name()), index.aliases().keySet().stream())
+                .toList();
+    }
+
+    /** Must be told of each state before any reader can see that. */
+    public synchronized void note(ClusterState before, ClusterState after) {
+        if (before.version() == 0) {
+            knownSinceVersion = after.version();
+        }
+        for (IndexInfo then : before.indices().values()) {
+            if (after.index(then.name())
+                    .filter(now -> now.uuid().equals(then.uuid()))
+                    .filter(now -> now.aliases().keySet().equals(then.aliases().keySet()))
+                    .isEmpty()) {
+                formers.addLast(new Former(then.uuid(), namesOf(then), after.version()));
+                names += formers.getLast().names().size();
+            }
+        }
+        while (names > MOST_NAMES) {
+            Former forgotten = formers.removeFirst();
+            names -= forgotten.names().size();
+            knownSinceVersion = forgotten.untilVersion();
+        }
+    }
+
+    /** The names that have ceased to hold after that version. Empty if this node cannot tell. */
+    public synchronized Optional<List<Former>> since(long version) {
+        return version < knownSinceVersion
+                ? Optional.empty()
+                : Optional.of(formers.reversed().stream()
+                        .takeWhile(former -> former.untilVersion() > version)
+                        .toList());
+    }
+}

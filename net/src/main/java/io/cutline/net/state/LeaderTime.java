@@ -1,0 +1,26 @@
+package io.cutline.net.state;
+
+import io.cutline.core.wire.Since;
+
+/**
+ * An instant on a leader's monotonic clock. Leaders tell theirs, and each change that is sent to one names the instant at which it
+ * expires. So no socket, relay or queue can deliver it after its sender has given up. See journal/bugs/121-late-requests.md.
+ *
+ * @param leadership tells this leader's time in office from every other of its group
+ */
+@Since(8)
+public record LeaderTime(long leadership, long nanos) {
+    /** What a leader said, and this node's clock when that had arrived. */
+    public record Heard(LeaderTime said, long arrivedNanos) {
+        /** An instant that the leader has passed when this node's clock reads that. Its clock may run a twentieth slower. */
+        public LeaderTime passedBy(long ownNanos) {
+            long aheadNanos = ownNanos - arrivedNanos;
+            return new LeaderTime(said.leadership, said.nanos + aheadNanos - Math.abs(aheadNanos) / 20);
+        }
+    }
+
+    /** False for another leader's instant, of which nothing is known. */
+    public boolean isBefore(LeaderTime other) {
+        return leadership == other.leadership && nanos - other.nanos < 0;
+    }
+}

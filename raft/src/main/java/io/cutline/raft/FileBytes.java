@@ -1,0 +1,47 @@
+package io.cutline.raft;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * What can be read of a file. One that opens and then cannot be read is damaged, like one whose bytes have changed.
+ *
+ * @param flaw why the bytes end before the file does
+ */
+record FileBytes(byte[] bytes, Optional<CorruptReplicaException> flaw) {
+    /** A read that meets a bad sector gives the bytes before it, and only the next one fails. */
+    private static final int BYTES_PER_READ = 64 << 10;
+
+    static FileBytes of(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            byte[] bytes = new byte[Math.toIntExact(Files.size(file))];
+            int done = 0;
+            Optional<CorruptReplicaException> flaw = Optional.empty();
+            try {
+                for (int more; (more = in.read(bytes, done, Math.min(BYTES_PER_READ, bytes.length - done))) > 0; ) {
+                    done += more;
+                }
+            } catch (ClosedChannelException interrupted) {
+                throw interrupted;
+            } catch (IOException e) {
+                flaw = Optional.of(new CorruptReplicaException(
+                        file + " cannot be read after " + done + " bytes: " + e.getMessage(), e));
+            }
+            return new FileBytes(done == bytes.length ? bytes : Arrays.copyOf(bytes, done), flaw);
+        }
+    }
+
+    /** Throws CorruptReplicaException unless all of it can be read. */
+    static byte[] allOf(Path file) throws IOException {
+        FileBytes read = of(file);
+        if (read.flaw().isPresent()) {
+            throw read.flaw().get();
+        }
+        return read.bytes();
+    }
+}
