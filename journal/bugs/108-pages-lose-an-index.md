@@ -7,8 +7,8 @@
 **Fix.** Each node notes in `FormerNames` what an index was called before it was deleted or its aliases changed. If that gives a search other indices, or other values of `_index`, it takes a newer cut, or gets 409 at one that it asked for.
 Keeping this record in the replicated state was considered and not built: it changes what log entries do, and would not work during an upgrade.
 
-**Tests.** `TargetsTest.namesHoldAtACut…`. The first script says `ok`, as do the first two cases of the second.
+Two other causes had the same symptom. A sort went by the first index's kind of date, and now shows nanoseconds if any index has them. Buckets were looked up by `BigDecimal.equals`, to which 0 is not 0.00, and now by a normal form.
+
+**Tests.** `TargetsTest.namesHoldAtACut…` and `MixedTypesSearchTest`. Both scripts say `ok`.
 
 **Cost.** A node keeps up to 50,000 names. It errs towards 409: for a pattern at a cut from before it started, or if it heard of a change only together with a version later than the cut's.
-
-**Left.** Not tried: pages sorted by a field that is `date` in one index and `date_nanos` in another, and buckets below `terms` of a `scaled_float`. The second script still shows both.

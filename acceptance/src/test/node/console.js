@@ -107,6 +107,19 @@ async function keepsAHistory() {
   await untilCount('#history button', 0);
 }
 
+async function keepsNoPasswordAndNothingForTheNextUser() {
+  await run("CREATE USER ana PASSWORD 'correct horse'");
+  await run('SELECT 43');
+  await see('#history button', 'SELECT 43');
+  assert.deepEqual(await texts('#history button'), ['SELECT 43']);
+  await page.route('**/_console/status', route => route.fulfill({ json: { node: 'next', user: 'ana', cut_age_ms: 1 } }));
+  await page.reload();
+  await see('#node-name', 'next');
+  assert.deepEqual(await texts('#history button'), []);
+  assert.doesNotMatch(await page.evaluate(() => localStorage.getItem('history')), /SELECT/);
+  await page.unroute('**/_console/status');
+}
+
 async function completes() {
   await see('#indices', 'parts');
   await page.click('.CodeMirror');
@@ -142,6 +155,9 @@ async function keepsValuesExact() {
   await see('td', 'a]');
   assert.deepEqual(await texts('td'), ['["a]",null]', '{"k" : 1.50}', '32212167.3']);
   assert.equal(await downloadCsv(), 'a,j,sum\r\n"[""a]"",null]","{""k"" : 1.50}",32212167.3\r\n');
+  await run(`SELECT '=1+1' AS "@a", -2 AS n, '-2+A1' AS t`);
+  await see('td', '=1+1');
+  assert.equal(await downloadCsv(), "'@a,n,t\r\n'=1+1,-2,'-2+A1\r\n");
   await run('SELECT n FROM parts');
   await see('caption', 'The first 1,000 rows');
   assert.equal((await downloadCsv()).split('\r\n').length, 1 + 2000 + 1);
@@ -225,8 +241,8 @@ async function fitsAThousandNodes() {
 }
 
 try {
-  for (const step of [opensWithAStrictPolicy, opensWithTheSchemaAndAnExample, keepsAHistory, completes, marksErrorsInPlace,
-    keepsValuesExact, pinsACut, namesACut, chartsAndNeverReadsDataAsMarkup, drawsThePlan, cancels, showsAFailover, fitsAThousandNodes]) {
+  for (const step of [opensWithAStrictPolicy, opensWithTheSchemaAndAnExample, keepsAHistory, keepsNoPasswordAndNothingForTheNextUser,
+    completes, marksErrorsInPlace, keepsValuesExact, pinsACut, namesACut, chartsAndNeverReadsDataAsMarkup, drawsThePlan, cancels, showsAFailover, fitsAThousandNodes]) {
     console.log(step.name);
     await step();
     assert.deepEqual(faults, []);

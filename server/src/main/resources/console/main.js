@@ -94,8 +94,9 @@ function showCut(words, isFine) {
 }
 
 async function watchNode() {
-  const [{ node, cut_age_ms: ageMs }, queries] = await Promise.all([get('/_console/status'), get('/_cat/queries?format=json')]);
+  const [{ node, user, cut_age_ms: ageMs }, queries] = await Promise.all([get('/_console/status'), get('/_cat/queries?format=json')]);
   byId('node-name').textContent = node;
+  history.belongsTo(user);
   showCut(ageMs === null ? 'no cut yet' : `cut is ${(ageMs / 1000).toFixed(2)} s old`, ageMs !== null && ageMs < STALE_CUT_MS);
   showQueries(queries);
   return 1000;

@@ -26,5 +26,8 @@ export function downloadCsv({ columns, rows }) {
 /** As in PostgreSQL's CSV, NULL is nothing and the empty string is two quotes. */
 function csvField(value) {
   if (value === null) return '';
-  return /^$|[",\r\n]/.test(value) ? `"${value.replaceAll('"', '""')}"` : value;
+  const text = looksLikeAFormula(value) ? `'${value}` : value;
+  return /^$|[",;\t\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
 }
+
+const looksLikeAFormula = value => /^\s*[=+@-]/.test(value) && Number.isNaN(Number(value));

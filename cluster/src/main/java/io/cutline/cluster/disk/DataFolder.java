@@ -115,9 +115,23 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
             requireNothingInTheWay();
         }
         for (String name : List.of("groups", "damaged", "trash")) {
-            keepPrivate(Files.createDirectories(root.resolve(name)));
+            Files.createDirectories(root.resolve(name));
         }
-        keepPrivate(root);
+        Stream.of(
+                        "",
+                        "groups",
+                        "damaged",
+                        "trash",
+                        "forgotten",
+                        "joins",
+                        "spill",
+                        "state",
+                        "state.new",
+                        "queries",
+                        "queries.new")
+                .map(root::resolve)
+                .filter(Files::exists)
+                .forEach(DataFolder::keepPrivate);
         syncAncestors();
         if (identity.isEmpty()) {
             if (!groups().isEmpty()) {
@@ -145,11 +159,12 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
     }
 
     /** The files hold every document, and the hashes of passwords. A mounted volume may be another's, and must still open. */
-    private static void keepPrivate(Path folder) {
+    private static void keepPrivate(Path path) {
         try {
-            Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+            Files.setPosixFilePermissions(
+                    path, PosixFilePermissions.fromString(Files.isDirectory(path) ? "rwx------" : "rw-------"));
         } catch (IOException | UnsupportedOperationException e) {
-            LOG.warn("Cannot keep other accounts out of {}: {}", folder, e.toString());
+            LOG.warn("Cannot keep other accounts out of {}: {}", path, e.toString());
         }
     }
 

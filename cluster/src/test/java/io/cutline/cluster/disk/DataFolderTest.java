@@ -114,4 +114,14 @@ class DataFolderTest {
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining(why);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"state", "queries", "joins", "forgotten"})
+    void whatAnEarlierBuildLeftOpenIsClosed(String name) throws IOException {
+        Path left = Files.writeString(root.resolve(name), "");
+        Files.setPosixFilePermissions(left, PosixFilePermissions.fromString("rw-r--r--"));
+        DataFolder.open(root, "a").close();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(left)))
+                .isEqualTo("rw-------");
+    }
 }

@@ -57,9 +57,15 @@ public record Caller(
 
     /** Throws FORBIDDEN, whether or not the index exists, and puts that on record. */
     public void require(Right right, String index) {
+        requireBehind(index, right, index);
+    }
+
+    /** Likewise, for an index that the caller knows by what may be an alias. The error does not name an index that is hidden. */
+    public void requireBehind(String asked, Right right, String index) {
         if (!may(right, index)) {
             auditDenial(right, index);
-            throw ErrorCode.FORBIDDEN.error("user [", name, "] lacks the ", right.label(), " right on [", index, "]");
+            String what = asked.equals(index) || may(Right.MONITOR, index) ? "[" + index : "an index of [" + asked;
+            throw ErrorCode.FORBIDDEN.error("user [", name, "] lacks the ", right.label(), " right on ", what, "]");
         }
     }
 

@@ -1,7 +1,10 @@
 package io.cutline.server.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.collect.ImmutableMap;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -13,6 +16,7 @@ import io.cutline.server.security.AuditLog;
 import io.cutline.server.security.Users;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +30,10 @@ final class Trail {
     /** A bulk can be denied for each of thousands of names. */
     private static final int MOST_DENIALS_OF_A_REQUEST = 10;
 
-    private static final int MOST_BODY_BYTES = 16 << 10;
+    private static final int MOST_MEMBERS = 32;
+
+    /** A long string is decoded, and copied once. */
+    private static final int WORKING_BYTES_PER_BYTE = 4;
 
     private final AuditLog log;
     private final Client client;
@@ -75,7 +82,7 @@ final class Trail {
         try {
             Reply reply = endpoint.answer(request);
             details.put("status", 200);
-            withoutPassword(request.body()).ifPresent(body -> details.put("body", body));
+            withoutPassword(request).ifPresent(body -> details.put("body", body));
             return reply;
         } catch (RuntimeException e) {
             details.put("status", CutlineException.of(e).code().httpStatus());
@@ -88,18 +95,49 @@ final class Trail {
         }
     }
 
-    private static Optional<JsonNode> withoutPassword(byte[] body) {
+    private static Optional<JsonNode> withoutPassword(Request request) {
+        byte[] body = request.body();
         try {
-            if (body.length <= MOST_BODY_BYTES && Json.MAPPER.readTree(body) instanceof ObjectNode json) {
+            request.memory().grow((long) WORKING_BYTES_PER_BYTE * body.length);
+            ObjectNode json = abridged(body);
+            if (!json.isEmpty()) {
                 if (json.get("settings") instanceof ObjectNode settings) {
                     Repository.SECRETS.stream().filter(settings::has).forEach(secret -> settings.put(secret, "***"));
                 }
                 return Optional.of(json.has("password") ? json.put("password", "***") : json);
             }
             return Optional.empty();
-        } catch (IOException | NumberFormatException _) {
+        } catch (IOException | NumberFormatException | CutlineException _) {
             return Optional.empty();
         }
+    }
+
+    /** Neither blanks nor a large member, such as a mapping, keep the other members off the record. */
+    private static ObjectNode abridged(byte[] body) throws IOException {
+        ObjectNode json = Json.object();
+        try (JsonParser parser = Json.MAPPER.createParser(body)) {
+            parser.nextToken();
+            while (json.size() < MOST_MEMBERS && parser.nextFieldName() != null) {
+                json.set(parser.currentName(), nextValueIfSmall(parser));
+            }
+        }
+        return json;
+    }
+
+    private static JsonNode nextValueIfSmall(JsonParser parser) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator copy = Json.MAPPER.createGenerator(text)) {
+            do {
+                parser.nextToken();
+                if (text.getBuffer().length() <= AuditLog.MOST_BYTES_OF_A_MEMBER) {
+                    copy.copyCurrentEventExact(parser);
+                    copy.flush();
+                }
+            } while (parser.getParsingContext().getNestingDepth() > 1);
+        }
+        return text.getBuffer().length() <= AuditLog.MOST_BYTES_OF_A_MEMBER
+                ? Json.MAPPER.readTree(text.toString())
+                : TextNode.valueOf("...");
     }
 
     /** Without the query string. */

@@ -2,7 +2,9 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableMap;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Audit;
 import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
 import io.cutline.net.state.Admin;
@@ -16,6 +18,7 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.server.security.AuditLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +113,21 @@ public final class AliasEndpoints {
         if (changes.isEmpty()) {
             throw ErrorCode.BAD_REQUEST.error("[actions] must list an add or a remove");
         }
-        return change(changes);
+        Reply reply = change(changes);
+        if (request.body().length > AuditLog.MOST_BYTES_OF_A_MEMBER) {
+            changes.stream()
+                    .distinct()
+                    .forEach(change -> request.caller()
+                            .audit()
+                            .log(
+                                    Audit.Event.CHANGE,
+                                    ImmutableMap.of(
+                                            "index",
+                                            change.index(),
+                                            change.added().isPresent() ? "alias_added" : "alias_removed",
+                                            change.alias())));
+        }
+        return reply;
     }
 
     /** A query through an alias needs a cut from after its last change. Waiting for one here spares those that follow. */
@@ -145,6 +162,9 @@ public final class AliasEndpoints {
     private Reply list(Request request) {
         String name = request.segment("index");
         String alias = request.segment("alias");
+        if (name != null && !name.contains("*")) {
+            request.caller().require(Right.READ, name);
+        }
         var readable = catalog.sync().join().withOnly(index -> request.caller().may(Right.READ, index));
         ObjectNode json = Json.object();
         for (IndexInfo index : name == null ? readable.indices().values() : requireNamed(readable, name)) {

@@ -2,6 +2,7 @@ package io.cutline.server.rest;
 
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
+import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
 
-/** The files of the web console, and the one fact that it needs and no other endpoint gives to every user. */
+/** The files of the web console, and the facts that it needs and no other endpoint gives to every user. */
 public final class ConsoleEndpoints {
     /** Only the console's own files run, they reach only this node, and no string can be made into markup. */
     private static final String POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
@@ -67,7 +68,7 @@ public final class ConsoleEndpoints {
     }
 
     public void addTo(Router router) {
-        router.forAnyUser().add("GET", "/_console/status", _ -> status());
+        router.forAnyUser().add("GET", "/_console/status", this::status);
         for (String name : FILES) {
             router.forAnyUser().add("GET", "/_console/" + name, _ -> file("/console/" + name));
         }
@@ -76,12 +77,13 @@ public final class ConsoleEndpoints {
         }
     }
 
-    private Reply status() {
+    private Reply status(Request request) {
         double age = cutAgeMillis.getAsDouble();
         return Reply.of(
                 200,
                 Json.object()
                         .put("node", nodeName)
+                        .put("user", request.caller().name())
                         .put("cut_age_ms", Double.isNaN(age) ? null : Long.valueOf((long) age)));
     }
 

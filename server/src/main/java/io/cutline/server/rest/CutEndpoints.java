@@ -84,7 +84,7 @@ public final class CutEndpoints {
             }
             List<IndexInfo> named = name.contains("*") ? Targets.matching(name, state, caller) : state.named(name);
             for (IndexInfo index : named.isEmpty() ? List.of(state.requireIndex(name)) : named) {
-                caller.require(Right.ADMIN, index.name());
+                caller.requireBehind(name, Right.ADMIN, index.name());
                 if (!index.open()) {
                     throw index.notOpen();
                 }

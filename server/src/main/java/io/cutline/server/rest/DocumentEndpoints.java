@@ -157,7 +157,7 @@ public final class DocumentEndpoints {
     private IndexInfo readable(Request request, String name) {
         request.caller().require(Right.READ, name);
         IndexInfo index = documents.resolve(name).join();
-        request.caller().require(Right.READ, index.name());
+        request.caller().requireBehind(name, Right.READ, index.name());
         return index;
     }
 
@@ -327,7 +327,9 @@ public final class DocumentEndpoints {
             return Targets.matching(name, catalog.sync().join(), request.caller());
         }
         request.caller().require(Right.READ, name);
-        return membersOf(name).stream().map(member -> readable(request, member)).toList();
+        List<String> members = membersOf(name);
+        members.forEach(member -> request.caller().requireBehind(name, Right.READ, member));
+        return members.stream().map(member -> readable(request, member)).toList();
     }
 
     /** The indices of an alias, or else the name itself. */

@@ -150,7 +150,7 @@ public final class IndexEndpoints {
     /** The route has checked the right to the name in the path, which may be an alias. */
     private IndexInfo named(Request request, Right right) {
         IndexInfo index = documents.describe(request.segment("index")).join();
-        request.caller().require(right, index.name());
+        request.caller().requireBehind(request.segment("index"), right, index.name());
         return index;
     }
 

@@ -50,7 +50,7 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
             }
             index = documents.resolveForWrites(name).join();
         }
-        request.caller().require(Right.WRITE, index.name());
+        request.caller().requireBehind(name, Right.WRITE, index.name());
         return index;
     }
 
@@ -135,6 +135,17 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
                 .orElse(0);
         request.memory().grow(WORKING_BYTES_PER_BYTE * widest);
         List<Mapping.Field> found = NewFields.of(index.mapping(), writes);
-        return found.isEmpty() ? index : admin.offerFields(index.name(), found).join();
+        if (found.isEmpty()) {
+            return index;
+        }
+        IndexInfo wider = admin.offerFields(index.name(), found).join();
+        String mapped = found.stream()
+                .map(Mapping.Field::name)
+                .filter(field -> wider.mapping().field(field).isPresent())
+                .collect(Collectors.joining(","));
+        if (!mapped.isEmpty()) {
+            request.caller().audit().log(Audit.Event.CHANGE, ImmutableMap.of("index", index.name(), "mapped", mapped));
+        }
+        return wider;
     }
 }

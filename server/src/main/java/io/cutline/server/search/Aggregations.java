@@ -6,6 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.plan.algebra.Lists;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,14 +80,23 @@ final class Aggregations implements Job {
         Level level = begunLevel.sql().level();
         int depth = level.path().size();
         // Each of its keys is shown somewhere, but perhaps not below the others.
-        Bucket above = begunLevel.above().get(row.subList(0, depth - 1));
+        Bucket above = begunLevel.above().get(pathOf(row.subList(0, depth - 1)));
         if (above != null) {
             Bucket bucket = new Bucket(row.get(depth - 1), (Long) row.get(depth), row.subList(depth + 1, row.size()));
             count(row);
-            begunLevel.buckets().put(row.subList(0, depth), bucket);
+            begunLevel.buckets().put(pathOf(row.subList(0, depth)), bucket);
             above.group(level.name()).buckets.add(bucket);
             above.group(level.name()).total += bucket.count;
         }
+    }
+
+    /** Keys that are equal in SQL, such as 0 and 0.00, give equal paths. Two statements may show either. */
+    private static List<Object> pathOf(List<Object> keys) {
+        return Lists.map(keys, key -> switch (key) {
+            case BigDecimal exact -> exact.stripTrailingZeros();
+            case Double number when number == 0 -> 0.0;
+            default -> key;
+        });
     }
 
     private void count(List<Object> row) {
@@ -117,7 +127,7 @@ final class Aggregations implements Job {
                 ? Optional.empty()
                 : Optional.of(new Step(done.sql().totals(), row -> {
                     long total = (Long) row.removeLast();
-                    Optional.ofNullable(done.above().get(row))
+                    Optional.ofNullable(done.above().get(pathOf(row)))
                             .ifPresent(above -> above.group(level.name()).total = total);
                 }));
     }

@@ -1,23 +1,28 @@
 package io.cutline.server.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Type;
 import io.cutline.server.http.Json;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** The order of a search's hits, and where its page begins. Ties go by {@code _doc}, which is the same on every replica. */
 final class Sorting {
     private static final int MAX_KEYS = 32;
     private static final String DOC = "_doc";
     private static final int MAX_SHARDS = 4096;
+
+    /** More than a long holds, since a {@code date} of one index may be sorted among another's {@code date_nanos}. */
+    private static final Pattern NANOS = Pattern.compile("-?[0-9]{1,21}");
 
     /** A value of {@code _doc} has the sequence number, and below that the shard and the index. */
     private static final long DOCS_PER_NUMBER = (long) MAX_SHARDS * Targets.MAX_INDICES;
@@ -196,10 +201,15 @@ final class Sorting {
     private Sql read(Key key, String text) {
         Field field = key.field().orElseThrow();
         Long number = Longs.tryParse(text);
-        if (number != null && field.kind() == Field.Kind.DATE) {
+        if (key.inNanos() && NANOS.matcher(text).matches()) {
             return Sql.value(
                     field.type(),
-                    key.inNanos() ? Math.floorDiv(number, 1000) : Dates.bounded(Instant.ofEpochMilli(number)));
+                    new BigDecimal(text)
+                            .movePointLeft(3)
+                            .setScale(0, RoundingMode.FLOOR)
+                            .longValue());
+        } else if (number != null && field.kind() == Field.Kind.DATE) {
+            return Sql.value(field.type(), Dates.bounded(Instant.ofEpochMilli(number)));
         } else if (number != null && field.kind() == Field.Kind.BOOLEAN && (number == 0 || number == 1)) {
             return Sql.value(field.type(), number == 1);
         }
@@ -221,7 +231,9 @@ final class Sorting {
             } else if (value instanceof Boolean flag) {
                 value = flag ? 1 : 0;
             } else if (value instanceof Long micros && key.field().orElseThrow().kind() == Field.Kind.DATE) {
-                value = key.inNanos() ? LongMath.saturatedMultiply(micros, 1000) : Math.floorDiv(micros, 1000);
+                value = key.inNanos()
+                        ? BigDecimal.valueOf(micros).movePointRight(3).toBigInteger()
+                        : Math.floorDiv(micros, 1000);
             }
             shown.add(value);
         }

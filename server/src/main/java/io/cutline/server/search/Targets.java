@@ -5,6 +5,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.Glob;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
+import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.cut.Cut;
 import io.cutline.net.state.Catalog;
@@ -124,7 +125,7 @@ public final class Targets {
     private List<IndexInfo> named(ClusterState state, String name) {
         caller.require(Right.READ, name);
         List<IndexInfo> named = state.named(name);
-        named.forEach(index -> caller.require(Right.READ, index.name()));
+        named.forEach(index -> caller.requireBehind(name, Right.READ, index.name()));
         return named.isEmpty() && !mayBeMissing ? List.of(state.requireIndex(name)) : named;
     }
 
@@ -273,6 +274,8 @@ public final class Targets {
                         "field [", name, "] has different types in the indices that are searched");
             }
         }
-        return all.stream().max(Comparator.comparing(Field::type));
+        return all.stream()
+                .max(Comparator.comparing(Field::type)
+                        .thenComparing(field -> field.mapped().type() == FieldType.DATE_NANOS));
     }
 }

@@ -26,6 +26,9 @@ public final class AuditLog implements AutoCloseable {
     /** Keeps nothing. */
     public static final AuditLog OFF = new AuditLog("", Map.of());
 
+    /** Of a request's body. A larger one is left out. */
+    public static final int MOST_BYTES_OF_A_MEMBER = 16 << 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
     private static final int MOST_CHARACTERS = 4100;
 

@@ -24,6 +24,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -68,6 +69,8 @@ public final class Activity implements MeterBinder {
             CancellationToken watch,
             long startNanos) {}
 
+    private record Kept(Ended ended, BooleanSupplier loginHolds) {}
+
     private final LongSupplier nanoTime;
     private final InstantSource clock;
     private final Map<Long, Entry> entries = new ConcurrentHashMap<>();
@@ -76,9 +79,9 @@ public final class Activity implements MeterBinder {
     private volatile Map<String, Counter> failures = Map.of();
 
     /** These two are guarded by this. The slow and the failed are kept apart, or a busy node would forget them in seconds. */
-    private final Queue<Ended> ordinary = EvictingQueue.create(MOST_KEPT);
+    private final Queue<Kept> ordinary = EvictingQueue.create(MOST_KEPT);
 
-    private final Queue<Ended> notable = EvictingQueue.create(MOST_KEPT);
+    private final Queue<Kept> notable = EvictingQueue.create(MOST_KEPT);
 
     private long nextLineNanos;
     private long unlogged;
@@ -108,8 +111,7 @@ public final class Activity implements MeterBinder {
     List<Running> running(Caller viewer, int most) {
         return new TreeMap<>(entries)
                 .entrySet().stream()
-                        .filter(entry ->
-                                maySee(viewer, entry.getValue().caller().name()))
+                        .filter(entry -> maySee(viewer, entry.getValue().caller()))
                         .limit(most)
                         .map(entry -> describe(entry.getKey(), entry.getValue()))
                         .toList();
@@ -117,13 +119,14 @@ public final class Activity implements MeterBinder {
 
     /** The last to end first. Up to half are slow or failed, and the rest are not. */
     List<Ended> ended(Caller viewer, int most) {
-        List<List<Ended>> kinds;
+        List<List<Kept>> kinds;
         synchronized (this) {
             kinds = List.of(List.copyOf(ordinary), List.copyOf(notable));
         }
         return kinds.stream()
                 .flatMap(kind -> kind.reversed().stream()
-                        .filter(ended -> maySee(viewer, ended.query().user()))
+                        .filter(kept -> maySee(viewer, kept.ended().query().user(), kept.loginHolds()))
+                        .map(Kept::ended)
                         .limit(most / 2))
                 .sorted(Comparator.comparingLong(Ended::endMillis).reversed())
                 .toList();
@@ -131,8 +134,7 @@ public final class Activity implements MeterBinder {
 
     /** False if the caller can see no such query. */
     public boolean cancel(long id, Caller caller) {
-        Optional<Entry> entry = Optional.ofNullable(entries.get(id))
-                .filter(found -> maySee(caller, found.caller().name()));
+        Optional<Entry> entry = Optional.ofNullable(entries.get(id)).filter(found -> maySee(caller, found.caller()));
         entry.ifPresent(found -> found.watch().cancel("user request"));
         return entry.isPresent();
     }
@@ -156,7 +158,8 @@ public final class Activity implements MeterBinder {
         }
         Ended ended = new Ended(query, clock.millis(), sqlState, error);
         synchronized (this) {
-            (slow || failure.isPresent() ? notable : ordinary).add(ended);
+            (slow || failure.isPresent() ? notable : ordinary)
+                    .add(new Kept(ended, entry.caller().loginHolds()));
         }
         if (slow) {
             log(query);
@@ -195,8 +198,13 @@ public final class Activity implements MeterBinder {
                 query.sql().replaceAll("\\p{Cntrl}", " "));
     }
 
-    private static boolean maySee(Caller viewer, String user) {
-        return viewer.isClusterAdmin() || viewer.isUser(user);
+    private static boolean maySee(Caller viewer, Caller author) {
+        return maySee(viewer, author.name(), author.loginHolds());
+    }
+
+    /** Once the author's login has ended, its name may be somebody else's. */
+    private static boolean maySee(Caller viewer, String author, BooleanSupplier loginHolds) {
+        return viewer.isClusterAdmin() || (viewer.isUser(author) && loginHolds.getAsBoolean());
     }
 
     private Running describe(long id, Entry entry) {

@@ -7,7 +7,10 @@ import io.cutline.cut.CutLease;
 import io.cutline.cut.named.NamedLease;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.CutIds;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.NamedCut;
+import java.util.Comparator;
+import java.util.List;
 
 /** A value of {@code cutline.cut}: the name of a cut, or its id. */
 record AskedCut(String text) {
@@ -40,9 +43,9 @@ record AskedCut(String text) {
                 : cut.id() == Long.parseLong(text);
     }
 
-    CutLease lease(SqlService.Host host, CancellationToken watch) {
+    CutLease lease(List<IndexInfo> indices, SqlService.Host host, CancellationToken watch) {
         if (!NamedCut.isName(text)) {
-            return byId(Long.parseLong(text), host, watch);
+            return byId(Long.parseLong(text), indices, host, watch);
         }
         ClusterState known = watch.await(host.catalog().leased());
         ClusterState state = NamedCut.readyAs(text, known).isPresent()
@@ -52,15 +55,16 @@ record AskedCut(String text) {
         return NamedLease.on(cut, state, host.clock());
     }
 
-    /** An answer from a named cut gives its id too. */
-    private static CutLease byId(long id, SqlService.Host host, CancellationToken watch) {
+    /** An answer from a named cut gives its id too. Several may have one id, each for other indices. */
+    private static CutLease byId(long id, List<IndexInfo> indices, SqlService.Host host, CancellationToken watch) {
         try {
             return watch.await(host.cuts().recall(id));
         } catch (CutlineException gone) {
             ClusterState state = host.catalog().state();
             return state.namedCuts().stream()
                     .filter(cut -> cut.isReady() && cut.cutId() == id && gone.code() == ErrorCode.CUT_DOES_NOT_COVER)
-                    .findFirst()
+                    .max(Comparator.comparing(cut -> indices.stream()
+                            .allMatch(index -> cut.covered(index).isPresent())))
                     .map(cut -> NamedLease.on(cut, state, host.clock()))
                     .orElseThrow(() -> gone);
         }

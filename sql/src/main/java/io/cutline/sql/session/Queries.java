@@ -3,6 +3,7 @@ package io.cutline.sql.session;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
+import io.cutline.core.access.Right;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.ObjectVector;
@@ -330,8 +331,10 @@ final class Queries implements QueryResult.Owner {
     }
 
     @Override
-    public void reading(CancellationToken watch) {
+    public void reading(Snapshot snapshot, CancellationToken watch) {
         transaction.requireNotFailed();
+        snapshot.report()
+                .ifPresent(cut -> cut.indices().forEach(index -> host.caller().require(Right.READ, index.name())));
         active = watch;
     }
 

@@ -17,7 +17,8 @@ import java.util.function.UnaryOperator;
 final class QueryResult implements Result {
     /** The session, which must know which of its results is being read, and how each ends. */
     interface Owner {
-        void reading(CancellationToken watch);
+        /** Throws if the session may no longer have rows of that snapshot. */
+        void reading(Snapshot snapshot, CancellationToken watch);
 
         void resumed(CancellationToken watch);
 
@@ -116,7 +117,7 @@ final class QueryResult implements Result {
                 // Giving no more rows would pass a part of the answer off as the whole.
                 throw ErrorCode.CANCELLED.error("the result was closed before its last row");
             }
-            owner.reading(watch);
+            owner.reading(run.snapshot(), watch);
             if (suspended) {
                 suspended = false;
                 owner.resumed(watch);

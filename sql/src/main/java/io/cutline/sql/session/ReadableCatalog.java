@@ -1,6 +1,8 @@
 package io.cutline.sql.session;
 
 import com.google.common.collect.Maps;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
@@ -49,7 +51,14 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
     }
 
     /** The caller is told that a hidden index does not exist, but the audit log is told that it was denied. */
-    void auditHidden(List<Token> statement) {
+    static void auditHidden(Catalog catalog, RuntimeException failure, List<Token> statement) {
+        if (CutlineException.of(failure).code() == ErrorCode.INDEX_NOT_FOUND
+                && catalog instanceof ReadableCatalog readable) {
+            readable.auditHidden(statement);
+        }
+    }
+
+    private void auditHidden(List<Token> statement) {
         ClusterState state = whole.state();
         statement.stream()
                 .filter(Token::isWord)

@@ -297,10 +297,7 @@ final class SqlSession implements Session {
 
     private void failed(List<Token> tokens, CancellationToken watch, RuntimeException failure) {
         watch.failed(failure);
-        if (CutlineException.of(failure).code() == ErrorCode.INDEX_NOT_FOUND
-                && host.catalog() instanceof ReadableCatalog readable) {
-            readable.auditHidden(tokens);
-        }
+        ReadableCatalog.auditHidden(host.catalog(), failure, tokens);
     }
 
     private Result command(PreparedCommand prepared) {

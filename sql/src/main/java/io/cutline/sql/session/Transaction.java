@@ -232,7 +232,8 @@ final class Transaction {
 
         boolean holds = isYetToHoldCut();
         if (held == null && !asked.isEmpty()) {
-            HeldCut recalled = new HeldCut(new AskedCut(asked).lease(host, watch), 0, "cut ", host.scheduler());
+            HeldCut recalled =
+                    new HeldCut(new AskedCut(asked).lease(indices, host, watch), 0, "cut ", host.scheduler());
             if (AskedCut.isOfThisHistory(recalled.cut(), host.catalog().state())) {
                 advanceTo(recalled.id());
             }

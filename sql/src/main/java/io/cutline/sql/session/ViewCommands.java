@@ -1,5 +1,6 @@
 package io.cutline.sql.session;
 
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.expr.value.Zone;
@@ -9,6 +10,7 @@ import io.cutline.net.state.SavedView;
 import io.cutline.net.state.SavedViews;
 import io.cutline.net.state.ViewChange;
 import io.cutline.sql.Result;
+import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.Statement;
 import io.cutline.sql.parse.Token;
 import java.util.Collection;
@@ -27,10 +29,17 @@ record ViewCommands(SqlService.Host host, Settings settings, Transaction transac
         try (CancellationToken watch = queries.watch()) {
             view = host.compiler()
                     .define(create, zone, watch.await(host.catalog().sync().copy()), watch);
+        } catch (CutlineException e) {
+            ReadableCatalog.auditHidden(
+                    host.catalog(), e, Lexer.statements(create.sql()).getFirst());
+            throw e;
         }
+        // Its columns would be compared with the new ones, and an error would tell them.
+        boolean isHidden = host.aliases().state().views().containsKey(name)
+                && !host.catalog().state().views().containsKey(name);
         make(
                 "CREATE VIEW " + Token.quotedName(name) + " AS " + view.sql(),
-                List.of(new ViewChange.Put(view, create.orReplace())));
+                List.of(new ViewChange.Put(view, create.orReplace() && !isHidden)));
         return TextResult.done("CREATE VIEW");
     }
 

@@ -129,4 +129,16 @@ class CutAndCatalogTest {
 
         assertThat(planOf("TABLE rates")).startsWith("Values");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"buyers", "orders"})
+    void anIdServesTheIndicesOfEachOfItsNames(String index) {
+        node.nameCut("of_buyers", 7, "buyers");
+        node.nameCut("of_orders", 7, "orders");
+        run(session, "SET cutline.cut = 7");
+
+        run(session, "TABLE " + index);
+
+        assertThat(node.queries.getLast().cut().name().orElseThrow().text()).isEqualTo("of_" + index);
+    }
 }

@@ -26,9 +26,11 @@ import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.NamedCut;
 import io.cutline.net.state.OtherClocks;
 import io.cutline.net.state.SavedViews;
 import io.cutline.net.state.ViewChange;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.slab.Wanted;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
@@ -134,6 +136,15 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
 
     void remap(String name, String fields) {
         put(name, agreed.indices().get(name).uuid(), fields);
+    }
+
+    void nameCut(String name, long id, String index) {
+        var covered = new NamedCut.Covered(agreed.indices().get(index), List.of()).at(List.of(id));
+        var cut = new NamedCut(
+                name, new UUID(1, agreed.version()), NamedCut.Status.READY, id, agreed.version(), 0, List.of(covered));
+        agreed = agreed.withNamedCuts(Lists.concat(agreed.namedCuts(), List.of(cut)))
+                .withVersion(agreed.version() + 1);
+        known = agreed;
     }
 
     void drop(String name) {
