@@ -10,9 +10,11 @@ Found by a model's independent test of the cluster, at fd08bf64.
 That is before its sender gives up, even if the leader's clock runs a twentieth slower. It is part of the request, so it holds through relays and detours.
 The leader looks at its clock and queues the entry under one lock. A check where the request arrives would be too early, since queues and pauses follow.
 
-**The test.** `ResendSimulationTest.aWriteThatHasFailedIsNotAppliedWhenItArrivesAfterAll`, with and without relays.
+Changes to the metadata expire in the same way. Its leader tells its time in the answers to polls, and a node that has yet to hear it sends an instant that no leader takes.
+An entry that is in its log when the sender gives up keeps its place. But a later request may only look at the state, as a `DELETE` that finds no index does. So such a look waits until expired entries are decided.
+
+**The test.** `LateChangesTest.aChangeThatHasFailed…`, and `ResendSimulationTest.aWriteThatHasFailedIsNotAppliedWhenItArrivesAfterAll`, with and without relays.
 
 **The cost.** Some bytes a call, and wire level 8. The first write to a group after six idle minutes is sent twice. Entries of one group are encoded one at a time. None of that was measured.
 
-**What is left.** Changes to the metadata have only the reset, so one that waits in a paused leader or detour can still come late. They need the same deadline, with the time told in polls.
-Below level 8 writes too have only the reset. An only voter whose clock stops can take an expired write. A write that is in a log when its sender gives up may become visible afterwards, though in its order.
+**What is left.** Below level 8 requests have only the reset. An only voter whose clock stops can take an expired one. A write that is in a log when its sender gives up may become visible afterwards, though in its order.

@@ -9,10 +9,11 @@ had an old disk. Health was green, and the index was gone (`repro/growing_cluste
 
 **The fix.** While the metadata has one voter and another node could vote (`ClusterState.awaitsSecondVoter`), its leader plans no move of an index, and creating an index waits.
 
-**The test.** `OnlyVoterTest.nothingIsPlacedOnNewNodesWhileTheMetadataIsOnOneDisk` fails without the fix. The script now finds the write.
+**The test.** `OnlyVoterTest.nothingIsPlacedOrAcknowledgedWhileTheMetadataIsOnOneDisk` fails without the fix. The script now finds the write.
 
 **The cost.** Replicas begin to move only when the metadata has grown. If a new voter cannot open its replica, none moves, and creating an index fails with 503 after 30 s, until that node is mended, stopped or drained.
 
-**What is left.** Fields and users that are changed in that time are on one disk, like everything in a cluster of one.
+**Fields and users (K12).** A model's reading of this file found that other changes of that time were still acknowledged with one voter. Each is now logged, and answered only when the metadata has a second, or with 503 after 30 s.
+Drains and `forget-node` do not wait, since they are the way out. The same test has a new user, which was acknowledged too soon before.
 
 **Attacked.** Someone else killed, and in another run paused, one of two new nodes while the metadata still had one voter. An index was created within 4 s, and a field was added.

@@ -6,11 +6,13 @@ import static io.cutline.cluster.TestCluster.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutline.core.access.Rights;
 import io.cutline.net.state.Health;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,7 +54,7 @@ class OnlyVoterTest {
 
     /** Or one old disk and a power cut would make the cluster forget an index that has three copies. */
     @Test
-    void nothingIsPlacedOnNewNodesWhileTheMetadataIsOnOneDisk() throws IOException {
+    void nothingIsPlacedOrAcknowledgedWhileTheMetadataIsOnOneDisk() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();
             cluster.admin().drain("n1", true).join();
@@ -69,16 +71,20 @@ class OnlyVoterTest {
             cluster.admin().drain("n1", false).join();
             cluster.admin().drain("n2", false).join();
 
+            CompletableFuture<Void> user =
+                    cluster.admin().putUser("ana", Optional.of("hash"), Optional.of(Rights.NONE), Optional.empty());
             CompletableFuture<Void> created =
                     CompletableFuture.runAsync(() -> cluster.createIndex("b", 1, 2), Thread::startVirtualThread);
             throughout()
                     .until(() -> cluster.state()
                             .dataGroups()
                             .allMatch(group -> group.hosts().size() == 1));
+            assertThat(user).isNotDone();
             for (Path obstacle : obstacles) {
                 Files.delete(obstacle);
             }
             eventually().until(() -> created.isDone() && !cluster.state().awaitsSecondVoter());
+            assertThat(user).succeedsWithin(TestCluster.PATIENCE);
             cluster.createIndex("c", 1, 2);
             cluster.awaitGreen();
         }

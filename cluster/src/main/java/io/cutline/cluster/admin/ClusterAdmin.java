@@ -182,6 +182,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             state = metadata.state();
         }
         metadata.spread(state.version()).get();
+        awaitSecondVoter();
     }
 
     private static Optional<UUID> beingDeleted(ClusterState state, String name) {
@@ -272,12 +273,12 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> drain(String node, boolean draining) {
-        return run(() -> change(new Command.Drain(node, draining)));
+        return run(() -> changeMembers(new Command.Drain(node, draining)));
     }
 
     @Override
     public CompletableFuture<Void> forgetNode(String node) {
-        return run(() -> change(new Command.ForgetNode(node)));
+        return run(() -> changeMembers(new Command.ForgetNode(node)));
     }
 
     @Override
@@ -470,7 +471,28 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private long change(Command command) throws InterruptedException, ExecutionException {
         long version = metadata.submit(command).get();
         metadata.spread(version).get();
+        awaitSecondVoter();
         return version;
+    }
+
+    /** These wait for no second voter, since they are the way out if that cannot start. */
+    private void changeMembers(Command command) throws InterruptedException, ExecutionException {
+        metadata.submit(command).thenCompose(metadata::spread).get();
+    }
+
+    /** A cluster that has grown from a single node acknowledges no change that only one voter has. */
+    private void awaitSecondVoter() throws InterruptedException {
+        long start = System.nanoTime();
+        while (metadata.state().awaitsSecondVoter()) {
+            if (System.nanoTime() - start > FOUNDERS_LIMIT.toNanos()) {
+                throw noSecondVoter();
+            }
+            Thread.sleep(LOOK_EVERY);
+        }
+    }
+
+    private static CutlineException noSecondVoter() {
+        return ErrorCode.UNAVAILABLE.error("the metadata has yet to get its second voter: see the cluster's health");
     }
 
     private IndexInfo awaitOpen(String name) throws InterruptedException, ExecutionException {
@@ -503,7 +525,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             state = metadata.syncPatiently().get();
         }
         if (state.awaitsSecondVoter()) {
-            throw ErrorCode.UNAVAILABLE.error("the metadata has yet to get its second voter: see the cluster's health");
+            throw noSecondVoter();
         }
         return state;
     }

@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import com.google.common.base.Suppliers;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.GroupCalls.Request;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Answers writes and real-time reads while a replica leads its group. Every answer passes through the timeline's hold. */
 final class GroupLeader {
@@ -80,11 +82,13 @@ final class GroupLeader {
     }
 
     private Batcher<Taken, Reply> entriesOf(long term) {
+        Supplier<TermClock> clock =
+                Suppliers.memoize(() -> TermClock.after(machine.lineage(), wallClock.millis(), scheduler.nanoTime()));
         return new Batcher<>(
                 scheduler,
                 MOST_WAIT_FOR_ENTRY,
                 () -> timeline.timings().entrySpacing(),
-                taken -> appendLive(term, taken));
+                taken -> appendLive(term, clock, taken));
     }
 
     private LeaderTime now(long term) {
@@ -236,7 +240,7 @@ final class GroupLeader {
     }
 
     /** Leaves out the requests that have expired, since their senders may have told their clients that they failed. */
-    private CompletableFuture<List<Reply>> appendLive(long term, List<Taken> taken) {
+    private CompletableFuture<List<Reply>> appendLive(long term, Supplier<TermClock> clock, List<Taken> taken) {
         LeaderTime now;
         CompletableFuture<List<Reply>> logged;
         synchronized (appending) {
@@ -245,7 +249,9 @@ final class GroupLeader {
                     .filter(each -> each.isLiveAt(now))
                     .map(Taken::apply)
                     .toList();
-            logged = live.isEmpty() ? CompletableFuture.completedFuture(List.of()) : append(term, live);
+            logged = live.isEmpty()
+                    ? CompletableFuture.completedFuture(List.of())
+                    : append(term, clock.get().millisAt(scheduler.nanoTime()), live);
         }
         return logged.thenApply(ofLive -> {
             Iterator<Reply> next = ofLive.iterator();
@@ -255,13 +261,13 @@ final class GroupLeader {
         });
     }
 
-    private CompletableFuture<List<Reply>> append(long term, List<Operation.Apply> applies) {
+    private CompletableFuture<List<Reply>> append(long term, long timeMillis, List<Operation.Apply> applies) {
         Optional<Mapping> mapping =
                 Optional.of(mappingFor(applies)).filter(next -> next.isNewerThan(machine.mapping()));
         List<WriteEntry.Part> parts = applies.stream()
                 .map(apply -> new WriteEntry.Part(apply.id(), apply.shards()))
                 .toList();
-        byte[] entry = Codec.of(WriteEntry.class).encode(new WriteEntry(wallClock.millis(), mapping, parts));
+        byte[] entry = Codec.of(WriteEntry.class).encode(new WriteEntry(timeMillis, mapping, parts));
         return raft.submit(term, entry).thenCompose(applied -> acknowledge(term, (List<?>) applied));
     }
 

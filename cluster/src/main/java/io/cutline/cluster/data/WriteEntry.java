@@ -13,6 +13,7 @@ import java.util.UUID;
 /**
  * One entry of a group's log: the requests that reached its leader together. Each shard takes their writes in this order.
  *
+ * @param timeMillis by the {@link TermClock}. Builds of format 7 and before gave their wall clock
  * @param mapping present where a sender knew fields that the group did not. In the log, so that every replica parses each
  *     document by the same mapping
  */

@@ -77,9 +77,20 @@ final class Heartbeats {
                 truth.put(name, heard.listedAfter(state.nodes().getOrDefault(name, heard.withSupplanting(false))));
             }
         });
+        // A cluster of one may change its address freely, so no newcomer is listed before it has had the chance.
+        onlyNodeOf(state)
+                .filter(only -> !beats.containsKey(only.name()) || !only.equals(truth.get(only.name())))
+                .ifPresent(only -> truth.keySet().retainAll(Set.of(only.name())));
         return truth.values().stream()
                 .filter(node -> !node.equals(state.nodes().get(node.name())))
                 .toList();
+    }
+
+    private static Optional<NodeInfo> onlyNodeOf(ClusterState state) {
+        return state.nodes().values().stream()
+                .findFirst()
+                .filter(node ->
+                        state.nodes().size() == 1 && state.metadata().members().equals(List.of(node.name())));
     }
 
     /** A node that has yet to find this leader may be waiting its turn. */

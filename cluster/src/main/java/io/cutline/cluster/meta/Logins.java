@@ -164,7 +164,7 @@ public final class Logins {
     }
 
     /**
-     * Completes once no node can go by users older than this node's. If some node has just gone silent, that takes as long as a lease
+     * Completes once no node can go by a user or role that this node knows to have changed. If some node has just gone silent, that takes as long as a lease
      * on queries. If those that have may be a majority of some group, it takes as long as a write lease.
      */
     public CompletableFuture<Void> awaitKnown() {
@@ -175,7 +175,7 @@ public final class Logins {
 
     /** One wait for a version to be known. */
     private final class Spread {
-        private final long version = known().version();
+        private final long version = Math.max(catalog.lastRevocation(), told.version());
         private final long startNanos = scheduler.nanoTime();
         private final Set<String> heard = new HashSet<>();
         private final CompletableFuture<Void> done = spreadToWriters.apply(version);

@@ -6,6 +6,7 @@ import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.net.state.History;
+import io.cutline.net.state.LeaderTime;
 import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.List;
@@ -54,12 +55,18 @@ final class MetadataCalls {
      * Says how long each of the caller's {@link Lease}s lasts, from when it sent the poll.
      *
      * @param mayBeDeposed no quorum has lately confirmed the leader, or it is behind the caller
+     * @param now the leader's time as it answered
      */
     record Answer(
             StateUpdate stateUpdate,
             long leaseMillis,
             @Added(tag = 3) long writeLeaseMillis,
-            @Added(tag = 4) boolean mayBeDeposed) {}
+            @Added(tag = 4) boolean mayBeDeposed,
+            @Since(8) @Added(tag = 5, skippable = true) Optional<LeaderTime> now) {
+        static Answer turningAway(StateUpdate why, boolean mayBeDeposed) {
+            return new Answer(why, 0, 0, mayBeDeposed, Optional.empty());
+        }
+    }
 
     /** A committed version, and the nodes that it concerns if not all. */
     record News(long version, Optional<List<String>> nodes) {}

@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.disk.DiskRoom;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -11,16 +12,19 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.Deletion;
 import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.LeaderTime;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -58,10 +62,14 @@ public final class MetadataClient implements Catalog {
     private final Lease lease;
     private final Lease writeLease;
     private final LeaderSearch search;
+    /** By voter. */
+    private final Map<String, LeaderTime.Heard> leaderTimes = new ConcurrentHashMap<>();
+
     private volatile VersionedState versionedState = new VersionedState(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> halt = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
     private volatile BooleanSupplier isAdmitted = () -> true;
+    private volatile long lastRevocation;
     private int nameRefusals;
     private volatile Optional<DiskRoom> room = Optional.empty();
 
@@ -168,6 +176,11 @@ public final class MetadataClient implements Catalog {
     }
 
     @Override
+    public long lastRevocation() {
+        return lastRevocation;
+    }
+
+    @Override
     public OtherClocks otherClocks() {
         return otherClocks;
     }
@@ -204,11 +217,13 @@ public final class MetadataClient implements Catalog {
         return new MetadataCalls.Witness(self.name(), history, keeper.witnessed());
     }
 
-    /** Applies a command once, however often it has to be sent. Gives the version of a state that shows it. */
+    /**
+     * Applies a command once, however often it has to be sent. Gives the version of a state that shows it. If no leader answers,
+     * the command is applied before any that is submitted afterwards, or never.
+     */
     public CompletableFuture<Long> submit(Command command) {
-        MetadataMachine.Request request = new MetadataMachine.Request(UUID.randomUUID(), command);
-        return callLeader(MetadataCalls.SUBMIT, request, search.pace().down(), CHANGE_PATIENCE)
-                .thenApply(MetadataClient::versionOf);
+        return submit(command, () -> true, search.pace().down())
+                .thenApply(version -> version.orElseThrow(() -> noAnswer(CHANGE_PATIENCE)));
     }
 
     /**
@@ -216,18 +231,35 @@ public final class MetadataClient implements Catalog {
      * leader answered, and then the command may yet be applied.
      */
     public CompletableFuture<Optional<Long>> submitWhile(BooleanSupplier isFresh, Command command) {
-        MetadataMachine.Request request = new MetadataMachine.Request(UUID.randomUUID(), command);
+        return submit(command, isFresh, CHANGE_PATIENCE);
+    }
+
+    private CompletableFuture<Optional<Long>> submit(Command command, BooleanSupplier isFresh, Duration timeout) {
+        UUID id = UUID.randomUUID();
+        long deadlineNanos = scheduler.nanoTime() + CHANGE_PATIENCE.toNanos();
+        Function<String, MetadataMachine.Request> requestTo =
+                node -> new MetadataMachine.Request(id, command, 0, Optional.of(timePassedBy(node, deadlineNanos)));
         CompletableFuture<Optional<MetadataMachine.Outcome>> reply = new CompletableFuture<>();
         Scheduler.Timer timer = scheduler.schedule(CHANGE_PATIENCE, () -> reply.complete(Optional.empty()));
         reply.whenComplete((_, _) -> timer.cancel());
         attempt(
                 node -> isFresh.getAsBoolean()
                         ? transport
-                                .call(node, MetadataCalls.SUBMIT, request, CHANGE_PATIENCE)
+                                .call(node, MetadataCalls.SUBMIT, requestTo.apply(node), timeout)
                                 .thenApply(Optional::of)
                         : CompletableFuture.completedFuture(Optional.empty()),
                 reply);
         return reply.thenApply(outcome -> outcome.map(MetadataClient::versionOf));
+    }
+
+    private LeaderTime timePassedBy(String leader, long ownNanos) {
+        return Optional.ofNullable(leaderTimes.get(leader))
+                .map(heard -> heard.passedBy(ownNanos))
+                .orElse(LeaderTime.UNHEARD);
+    }
+
+    private static CutlineException noAnswer(Duration patience) {
+        return ErrorCode.UNAVAILABLE.error("no leader of the metadata answered within ", patience.toSeconds(), " s");
     }
 
     static long versionOf(MetadataMachine.Outcome outcome) {
@@ -291,10 +323,7 @@ public final class MetadataClient implements Catalog {
 
     private <Q, R> CompletableFuture<R> callLeader(Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {
         CompletableFuture<R> reply = new CompletableFuture<>();
-        Scheduler.Timer timer = scheduler.schedule(
-                patience,
-                () -> reply.completeExceptionally(ErrorCode.UNAVAILABLE.error(
-                        "no leader of the metadata answered within ", patience.toSeconds(), " s")));
+        Scheduler.Timer timer = scheduler.schedule(patience, () -> reply.completeExceptionally(noAnswer(patience)));
         reply.whenComplete((_, _) -> timer.cancel());
         attempt(node -> transport.call(node, rpc, request, timeout), reply);
         return reply;
@@ -373,7 +402,14 @@ public final class MetadataClient implements Catalog {
                                 Optional.of(witness()),
                                 room),
                         timeout)
-                .thenComposeAsync(answer -> hear(base, answer.stateUpdate()).thenApply(_ -> answer), scheduler)
+                .thenComposeAsync(
+                        answer -> {
+                            answer.now()
+                                    .ifPresent(said ->
+                                            leaderTimes.put(node, new LeaderTime.Heard(said, scheduler.nanoTime())));
+                            return hear(base, answer.stateUpdate()).thenApply(_ -> answer);
+                        },
+                        scheduler)
                 .thenAcceptAsync(
                         answer -> {
                             lease.extend(askedNanos, Duration.ofMillis(answer.leaseMillis()));
@@ -427,6 +463,7 @@ public final class MetadataClient implements Catalog {
     private void adopt(MetadataCalls.Stamp stamp, ClusterState next) {
         if (next.version() > state().version()) {
             formerNames.note(state(), next);
+            lastRevocation = mayRevoke(state(), next) ? next.version() : lastRevocation;
             versionedState = new VersionedState(stamp, next);
             listeners.forEach(listener -> listener.accept(next));
             NodeInfo listed = next.nodes().get(self.name());
@@ -439,6 +476,13 @@ public final class MetadataClient implements Catalog {
                 joined.complete(null);
             }
         }
+    }
+
+    /** A user may have come and gone in the states that this node has missed. */
+    private static boolean mayRevoke(ClusterState before, ClusterState next) {
+        return next.version() != before.version() + 1
+                || !next.users().entrySet().containsAll(before.users().entrySet())
+                || !next.roles().entrySet().containsAll(before.roles().entrySet());
     }
 
     /** The leader hears of it with each poll from now on. */

@@ -11,9 +11,11 @@ import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.Holder;
+import io.cutline.net.state.LeaderTime;
 import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +45,8 @@ final class MetadataLeader {
         }
     }
 
+    private record Logged(LeaderTime expires, CompletableFuture<?> outcome) {}
+
     private record PlanInput(long version, PlacementPlanner.Conditions conditions) {}
 
     private final MetadataReplica replica;
@@ -59,6 +63,9 @@ final class MetadataLeader {
     private final StateHistory stateHistory = new StateHistory();
     private final List<Held> polls = new ArrayList<>();
     private final List<Held> spreads = new ArrayList<>();
+    /** By request. Its first entry decides it. */
+    private final Map<UUID, Logged> undecided = new HashMap<>();
+
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(null);
     private long confirmAtNanos;
@@ -115,8 +122,8 @@ final class MetadataLeader {
         long now = scheduler.nanoTime();
         Optional<String> rival = heartbeats.rival(poll.node(), replica.state(), now);
         if (rival.isPresent()) {
-            return CompletableFuture.completedFuture(new MetadataCalls.Answer(
-                    new MetadataCalls.NameTaken(rival.get()), 0, 0, !grants.wasLatelyConfirmed(now)));
+            return CompletableFuture.completedFuture(MetadataCalls.Answer.turningAway(
+                    new MetadataCalls.NameTaken(rival.get()), !grants.wasLatelyConfirmed(now)));
         }
         heartbeats.heard(poll, now);
         grants.asked(Holder.of(poll.node()), poll.held().version(), poll.closed());
@@ -144,7 +151,12 @@ final class MetadataLeader {
                 stateHistory.stateUpdateFor(poll.held(), state),
                 grant.queries().toMillis(),
                 grant.writes().toMillis(),
-                behind || !grants.wasLatelyConfirmed(askedNanos));
+                behind || !grants.wasLatelyConfirmed(askedNanos),
+                Optional.of(time()));
+    }
+
+    private LeaderTime time() {
+        return new LeaderTime(reign, scheduler.nanoTime());
     }
 
     /** The metadata may have halted while a call was held. A node that stored that state would be a witness against the true history. */
@@ -178,8 +190,14 @@ final class MetadataLeader {
         return nextCheck.get();
     }
 
+    /** It waits for entries whose senders may have given up, or a later request could be answered as if they were never to be. */
     CompletableFuture<MetadataCalls.StateUpdate> sync(MetadataCalls.Stamp held) {
-        return sharedCheck()
+        LeaderTime now = time();
+        return CompletableFuture.allOf(undecided.values().stream()
+                        .filter(logged -> !logged.outcome().isDone() && !now.isBefore(logged.expires()))
+                        .map(Logged::outcome)
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> sharedCheck())
                 .thenApplyAsync(
                         confirmed -> {
                             if (!confirmed) {
@@ -190,12 +208,21 @@ final class MetadataLeader {
                         scheduler);
     }
 
+    /** One thread looks at the clock and queues the entry, so no pause between the two lets a later request pass. */
     CompletableFuture<MetadataMachine.Outcome> submit(MetadataMachine.Request request) {
+        if (request.expires().filter(end -> !time().isBefore(end)).isPresent()) {
+            // Not a refusal, which would say that no earlier attempt was applied.
+            throw ErrorCode.UNAVAILABLE.error("the change has expired, or was meant for another leader");
+        }
         if (continuity.forbids(request.command(), scheduler.nanoTime())) {
             return CompletableFuture.completedFuture(
                     new MetadataMachine.Refused(ErrorCode.UNAVAILABLE, "not every node has been heard"));
         }
-        return log(request.id(), request.command());
+        CompletableFuture<MetadataMachine.Outcome> outcome = log(request.id(), request.command());
+        request.expires()
+                .ifPresent(end -> undecided.putIfAbsent(
+                        request.id(), new Logged(end, outcome.thenRunAsync(() -> {}, scheduler))));
+        return outcome.copy();
     }
 
     private CompletableFuture<MetadataMachine.Outcome> log(UUID id, Command command) {
@@ -241,6 +268,7 @@ final class MetadataLeader {
         }
         lastTickNanos = now;
         confirmIfDue(now);
+        undecided.values().removeIf(logged -> logged.outcome().isDone());
         if (now - refilledNanos >= TICK.toNanos()) {
             refilledNanos = now;
             answersLeft = answersPerTick();

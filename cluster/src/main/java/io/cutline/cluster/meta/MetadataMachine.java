@@ -4,8 +4,10 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.LeaderTime;
 import io.cutline.raft.CheckedFile;
 import io.cutline.raft.recovery.Machine;
 import java.io.IOException;
@@ -40,9 +42,19 @@ final class MetadataMachine implements Machine {
      * A request that is logged twice is applied once, and has the same outcome both times.
      *
      * @param reign that of the leader which logged it
+     * @param expires from then on no leader logs it. Empty in the log, and below wire level 8
      */
     @Tag(1)
-    record Request(UUID id, Command command, @Added(tag = 6) long reign) implements Entry {
+    record Request(
+            UUID id,
+            Command command,
+            @Added(tag = 6) long reign,
+            @Since(8) @Added(tag = 7, skippable = true) Optional<LeaderTime> expires)
+            implements Entry {
+        Request(UUID id, Command command, long reign) {
+            this(id, command, reign, Optional.empty());
+        }
+
         Request(UUID id, Command command) {
             this(id, command, 0);
         }
@@ -89,7 +101,7 @@ final class MetadataMachine implements Machine {
                 metadataBlob = value;
                 yield new Done(state.version());
             }
-            case Request(UUID id, Command command, long reign) ->
+            case Request(UUID id, Command command, long reign, var _) ->
                 outcomes.computeIfAbsent(id, _ -> run(command, reign));
         };
         if (outcomes.size() > REMEMBERED_REQUESTS) {

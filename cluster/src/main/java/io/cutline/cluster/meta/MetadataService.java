@@ -74,7 +74,7 @@ public final class MetadataService implements MetadataBlob {
                 transport,
                 MetadataCalls.POLL,
                 (leading, poll) -> hear(leading, poll.witness())
-                        .map(halt -> CompletableFuture.completedFuture(new MetadataCalls.Answer(halt, 0, 0, true)))
+                        .map(halt -> CompletableFuture.completedFuture(MetadataCalls.Answer.turningAway(halt, true)))
                         .orElseGet(() -> ready(leading).poll(poll)));
         serveAnyway(
                 transport,

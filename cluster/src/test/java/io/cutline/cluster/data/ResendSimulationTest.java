@@ -30,7 +30,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -142,9 +141,34 @@ class ResendSimulationTest {
                         failed -> assertThat(failed.code()).isEqualTo(ErrorCode.UNAVAILABLE));
     }
 
+    @Test
+    void theTimesOfEntriesAdvanceNoFasterThanTimeWhateverTheWallClocksDo() {
+        Story story = new Story(1, false, List.of());
+        long startNanos = story.sim.nowNanos();
+        for (int step = 0; step < 60; step++) {
+            story.wallTime = Instant.EPOCH.plusSeconds(step % 2 * 60L);
+            if (step % 5 == 0) {
+                story.log.elect(MEMBERS.get(step % 3), MEMBERS.get((step + 1) % 3));
+            }
+            story.write(story.documents, List.of("at " + step));
+            story.sim.run(Duration.ofSeconds(1));
+        }
+
+        long[] times = story.log.committed().stream()
+                .mapToLong(logged ->
+                        Codec.of(WriteEntry.class).decode(logged.entry()).timeMillis())
+                .toArray();
+        long forward = IntStream.range(1, times.length)
+                .mapToLong(i -> Math.max(0, times[i] - times[i - 1]))
+                .sum();
+        assertThat(Duration.ofMillis(forward))
+                .isBetween(Duration.ofSeconds(30), Duration.ofNanos(story.sim.nowNanos() - startNanos));
+    }
+
     private final class Story {
         private record Logged(long term, byte[] entry) {}
 
+        private Instant wallTime = Instant.EPOCH;
         private final long seed;
         private final boolean restarts;
         private final List<String> relays;
@@ -325,8 +349,7 @@ class ResendSimulationTest {
                         GroupMemory.in(MemoryPool.withLimits(Map.of())));
                 machines.put(name, machine);
                 Led led = new Led(node, machine);
-                GroupLeader leader = new GroupLeader(
-                        led, machine, timeline, new WriteGate(data), node, InstantSource.fixed(Instant.EPOCH));
+                GroupLeader leader = new GroupLeader(led, machine, timeline, new WriteGate(data), node, () -> wallTime);
                 documentsOn(node);
                 node.serve(GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(leader.leading()));
                 node.serve(GroupCalls.REQUEST, (_, request) -> leader.answer(request));

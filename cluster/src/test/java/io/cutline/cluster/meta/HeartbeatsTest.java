@@ -3,8 +3,13 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.NodeInfo;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** Who has a name, as the metadata's leader sees it. */
@@ -23,5 +28,29 @@ class HeartbeatsTest {
         assertThat(heartbeats.rival(twin, state, PACE.down().toNanos())).isEmpty();
         assertThat(heartbeats.rival(twin, state.withNodes(Map.of("a", listed.asDown())), 1))
                 .isEmpty();
+    }
+
+    @Test
+    void aSingleNodeIsListedAtItsNewAddressBeforeANewcomerIs() {
+        NodeInfo moved = new NodeInfo("a", "there:1", "", "", "", true, false);
+        NodeInfo newcomer = new NodeInfo("b", "new:1", "", "", "", true, false);
+        ClusterState state = new ClusterState(
+                1,
+                Map.of("a", new NodeInfo("a", "here:1", "", "", "", true, false)),
+                Map.of(),
+                new GroupInfo(new UUID(0, 1), 0, 0, List.of("a"), List.of("a")));
+        Heartbeats heartbeats = new Heartbeats(0);
+
+        heartbeats.heard(pollOf(newcomer), 1);
+        assertThat(heartbeats.corrections(state, 1)).isEmpty();
+        heartbeats.heard(pollOf(moved), 2);
+        assertThat(heartbeats.corrections(state, 2)).containsExactly(moved.withSupplanting(true));
+        assertThat(heartbeats.corrections(state.withNodes(Map.of("a", moved)), 3))
+                .containsExactly(newcomer);
+    }
+
+    private static MetadataCalls.Poll pollOf(NodeInfo node) {
+        return new MetadataCalls.Poll(
+                node, MetadataCalls.Stamp.NONE, 0, Set.of(), 0, false, Optional.empty(), Optional.empty());
     }
 }

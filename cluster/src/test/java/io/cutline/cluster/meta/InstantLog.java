@@ -20,6 +20,7 @@ final class InstantLog implements RaftHost, RaftReplica {
     private Machine machine;
     private long index;
     Role role = Role.LEADER;
+    Duration commitTime = Duration.ofMillis(1);
     List<String> members = List.of();
     long recoveryElectionNanos = Long.MIN_VALUE;
 
@@ -53,7 +54,7 @@ final class InstantLog implements RaftHost, RaftReplica {
     public CompletableFuture<Object> submit(long term, byte[] entry) {
         return CompletableFuture.supplyAsync(
                 () -> ((MetadataMachine) machine).apply(new Machine.Position(term, ++index), entry),
-                task -> scheduler.schedule(Duration.ofMillis(1), task));
+                task -> scheduler.schedule(commitTime, task));
     }
 
     @Override

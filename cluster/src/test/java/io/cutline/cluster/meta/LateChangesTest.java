@@ -3,7 +3,9 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.NodeConfig;
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
+import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
@@ -32,12 +34,14 @@ class LateChangesTest {
     private final Simulation sim = new Simulation(1);
     private final Map<String, MetadataClient> clients = new TreeMap<>();
     private MetadataReplica replica;
+    private InstantLog log;
 
     @BeforeEach
     void form(@TempDir Path folder) throws IOException {
         SimNode leader = sim.start("n0");
-        var service = new MetadataService(
-                leader, new InstantLog(leader), leader, Duration.ofHours(1), NodeConfig.WRITE_LEASE, sim.random());
+        log = new InstantLog(leader);
+        var service =
+                new MetadataService(leader, log, leader, Duration.ofHours(1), NodeConfig.WRITE_LEASE, sim.random());
         replica = (MetadataReplica) service.open(folder, VOTERS, _ -> {});
         for (String name : NODES) {
             SimNode node = name.equals("n0") ? leader : sim.start(name);
@@ -81,6 +85,52 @@ class LateChangesTest {
 
         submit("n0", new Command.Drain("n0", true));
         assertThat(replica.state().awaitsSecondReplica(index, group())).isFalse();
+    }
+
+    @Test
+    void aChangeThatHasFailedIsNotAppliedWhenItArrivesAfterAll() {
+        sim.network().slowDown("n2", Duration.ofSeconds(50));
+        CompletableFuture<Long> failed = submit("n2", new Command.Drain("n1", true));
+        sim.run(MetadataClient.CHANGE_PATIENCE);
+        assertThat(failed).isCompletedExceptionally();
+        sim.network().heal();
+        assertThat(submit("n1", new Command.Drain("n1", false))).isCompleted();
+
+        sim.run(Duration.ofMinutes(2));
+
+        assertThat(replica.state().nodes().get("n1").draining()).isFalse();
+    }
+
+    @Test
+    void aChangeThatHasFailedInTheLogIsDecidedBeforeAnyLaterLook() {
+        log.commitTime = MetadataClient.CHANGE_PATIENCE.plusSeconds(5);
+        CompletableFuture<Long> failed = submit("n2", new Command.Drain("n1", true));
+        sim.run(MetadataClient.CHANGE_PATIENCE);
+        assertThat(failed).isCompletedExceptionally();
+
+        CompletableFuture<ClusterState> seen = clients.get("n1").syncPatiently();
+        sim.run(Duration.ofSeconds(10));
+
+        assertThat(seen)
+                .isCompletedWithValueMatching(state -> state.nodes().get("n1").draining());
+    }
+
+    @Test
+    void aNodeKnowsTheLastStateThatMayHaveTakenAUserAway() {
+        sim.network().isolate("n2", NODES);
+        submit("n1", putUser("ana"));
+        long deleted =
+                submit("n1", new Command.DeleteUser("ana", Optional.empty())).getNow(0L);
+        submit("n1", putUser("ana"));
+        sim.network().heal();
+        sim.run(Duration.ofSeconds(10));
+
+        assertThat(clients.get("n1").lastRevocation()).isEqualTo(deleted);
+        assertThat(clients.get("n2").lastRevocation()).isGreaterThan(deleted);
+    }
+
+    private static Command putUser(String name) {
+        return new Command.PutUser(name, Optional.of("hash"), Optional.of(Rights.NONE), Optional.empty());
     }
 
     private IndexInfo create(UUID uuid) {

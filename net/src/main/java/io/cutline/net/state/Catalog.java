@@ -44,6 +44,11 @@ public interface Catalog {
         return OtherClocks.NONE;
     }
 
+    /** No state after that of this version, up to {@link #state}, has changed or removed a user or a role. */
+    default long lastRevocation() {
+        return state().version();
+    }
+
     /** What indices were called in the states before {@link #state}. */
     default FormerNames formerNames() {
         return new FormerNames();

@@ -10,6 +10,9 @@ import io.cutline.core.wire.Since;
  */
 @Since(8)
 public record LeaderTime(long leadership, long nanos) {
+    /** For a sender that has yet to hear a leader's time. No leader takes what expires then. */
+    public static final LeaderTime UNHEARD = new LeaderTime(0, 0);
+
     /** What a leader said, and this node's clock when that had arrived. */
     public record Heard(LeaderTime said, long arrivedNanos) {
         /** An instant that the leader has passed when this node's clock reads that. Its clock may run a twentieth slower. */

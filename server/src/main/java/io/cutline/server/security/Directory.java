@@ -21,18 +21,17 @@ public record Directory(Users users, Admin admin) implements Accounts {
     @Override
     public void change(Caller caller, List<AccessChange> changes) {
         changes.forEach(change -> requireChangeable(change.name()));
-        boolean replaces = changes.stream().map(AccessChange::name).distinct().anyMatch(users::mayExist);
+
         boolean deletes = changes.stream()
                 .anyMatch(change ->
                         change instanceof AccessChange.DeleteUser || change instanceof AccessChange.DeleteRole);
-        if (deletes && !replaces) {
+        if (deletes && changes.stream().map(AccessChange::name).distinct().noneMatch(users::mayExist)) {
             // This may repeat a deletion that not every node had heard of, which "no such user" would seem to confirm.
             users.awaitKnown();
         }
         admin.changeAccess(changes, users.authorOf(caller)).join();
-        if (replaces || deletes) {
-            users.awaitKnown();
-        }
+        // Also for a new name: a node may still know an earlier user of it, whose deletion it has yet to hear of.
+        users.awaitKnown();
     }
 
     /** Ends the suspension of users and roles, all or none. That takes nothing away, so it waits for no node. */

@@ -136,7 +136,7 @@ public final class Users {
         return author.filter(_ -> !isFirst(caller.name()));
     }
 
-    /** False only if a change to this user or role has nothing to take away. */
+    /** False only if the newest state has no user or role of this name. */
     public boolean mayExist(String name) {
         return catalog.sync()
                 .handle((state, failure) -> failure != null

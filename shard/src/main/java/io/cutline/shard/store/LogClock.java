@@ -3,8 +3,8 @@ package io.cutline.shard.store;
 import java.time.Duration;
 
 /**
- * Time as the log's entries tell it. It follows their wall clocks but never runs backwards, and takes only a little of a
- * step. So a wrong clock neither ends tombstones early nor keeps them for ever; on a quiet shard they just last longer.
+ * Time as the log's entries tell it. It follows their stamps but never runs backwards, and takes only a little of a
+ * step. So it gains no more than the stamps' steps forward add up to; on a quiet shard tombstones just last longer.
  *
  * @param offsetMillis what is added to an entry's time
  */
