@@ -8,8 +8,10 @@
 
 **Fix.** Each commit has a `SpareCommit`, and `DamagedCommit` reads past a damaged `.si`. `PartialReplay` replays the log over the sound segments, and keeps bounds on how far its numbers differ from the first run's, so that conditions still hold. Rebuilding the commit from the segments was rejected untried: they do not say how far in the log they reach.
 
+A flaw in the log cost every later entry too. The reader now looks for the next entry with a right checksum, and `PartialReplay` applies the rest. Its pins are left out, since their numbers no longer mean the same rows.
+
 **Test.** `SalvageTest` and `one_flaw_in_each_kind_of_file.py` no longer allow these losses. `k1_k2_salvage_drops_sound_writes.py` showed them.
 
 **Cost.** One more small file and sync for each commit of a shard. It was not timed.
 
-**Left.** The log has no outcomes. A write that a lost document had refused may take effect, and so may a stale condition within the bounds. Entries after a flaw in the log are dropped. A commit that was damaged before this version first opened it has no spare.
+**Left.** The log has no outcomes. A write that a lost document had refused may take effect, and so may a stale condition within the bounds. A commit that was damaged before this version first opened it has no spare.

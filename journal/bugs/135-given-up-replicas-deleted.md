@@ -8,8 +8,10 @@
 
 **Fix.** `Holdings` reads a replica's lineage. It is deleted, also from `damaged/`, only if a sound peer has applied its last write. Otherwise it moves to `forgotten/`. A salvage that drops documents forgets its lineage, so it contains nobody.
 
-**Test.** `LastCopyTest`, and `k6_given_up_replicas_are_deleted.py`.
+Nothing showed what was in `forgotten/`, or could read it (K11). Health now names it, and `cutline salvage` prints its documents. Yellow was rejected: scripts wait for green after an override, and the operator would be pushed to delete a last copy.
+
+**Test.** `LastCopyTest`, `SalvageTest`, and `k6_given_up_replicas_are_deleted.py`.
 
 **Cost.** A deletion reads the log, and waits up to 10 s for peers to apply theirs. More replicas may be kept.
 
-**Left.** Health does not name what is in `forgotten/`, and no command takes it back. The metadata's replicas are still compared by length, and a damaged log only up to its flaw and by its commit mark.
+**Left.** The metadata's replicas are still compared by length, and a damaged log only up to its flaw and by its commit mark.

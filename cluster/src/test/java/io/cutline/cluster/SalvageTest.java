@@ -4,6 +4,9 @@ import static io.cutline.cluster.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutline.cluster.data.ForgottenReplica;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
@@ -15,6 +18,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +70,14 @@ class SalvageTest {
             assertThat(cluster.count("a")).isBetween(left, damage == Damage.ENTRY ? 30 : left);
             long kept = cluster.count("a");
             cluster.assertIsKeptAsForgotten(0, group);
+            eventually()
+                    .untilAsserted(
+                            () -> assertThat(cluster.admin().health().join().problems())
+                                    .anyMatch(text -> text.contains("forgotten/" + group.id())));
+            List<String> ids = new ArrayList<>();
+            ForgottenReplica.read(
+                    fileIn(folder.getParent().resolveSibling("forgotten"), group.id() + "-"), (id, _) -> ids.add(id));
+            assertThat(ids).hasSize((int) kept).doesNotHaveDuplicates();
             for (int entry = 0; entry < 10; entry++) {
                 cluster.write("a", 1);
             }
@@ -97,7 +109,7 @@ class SalvageTest {
                 dropStartOfLog(folder);
             }
         }
-        return damage == Damage.ENTRY ? 25 : 30;
+        return damage == Damage.ENTRY ? 29 : 30;
     }
 
     @Test
@@ -163,6 +175,91 @@ class SalvageTest {
                                     Lookup.Found.class,
                                     found -> assertThat(found.source()).isEqualTo(source(n))));
         }
+    }
+
+    @Test
+    void conditionsBeyondAFlawAreJudgedAsTheyWere() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 0);
+            send(cluster, new Write.Create("row", source(1)));
+            Version lost = ((WriteResult.Applied) send(cluster, new Write.Index("row", source(2), Optional.empty())))
+                    .version();
+            Optional<Write.Expected> seen = Optional.of(new Write.Expected(lost.seqNo(), lost.term()));
+            send(cluster, new Write.Index("row", source(3), seen));
+            assertThat(send(cluster, new Write.Index("row", source(4), seen))).isInstanceOf(WriteResult.Failed.class);
+            Path folder = cluster.folder(0, cluster.groups("a").getFirst());
+            cluster.crash(0);
+            spoilEntryOf(2, folder);
+
+            acceptLoss(cluster.start(0), 1);
+            assertThat(cluster.node(0)
+                            .documents()
+                            .get(cluster.state().requireIndex("a"), "row", _ -> {})
+                            .join())
+                    .isInstanceOfSatisfying(
+                            Lookup.Found.class,
+                            found -> assertThat(found.source()).isEqualTo(source(3)));
+        }
+    }
+
+    @Test
+    void refusedWritesToLostDocumentsCostNoConditionalWriteToOthers() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            Path folder = withTrimmableLog(cluster, versioned(10));
+            assertThat(List.of(send(cluster, versioned(8)), send(cluster, versioned(9))))
+                    .hasOnlyElementsOfType(WriteResult.Failed.class);
+            Version put = ((WriteResult.Applied) send(cluster, new Write.Create("new", source(1)))).version();
+            send(cluster, new Write.Delete("new", Optional.of(new Write.Expected(put.seqNo(), put.term()))));
+            cluster.crash(0);
+            Files.writeString(fileIn(folder, "_0.cfs"), "no segment");
+            dropStartOfLog(folder);
+
+            acceptLoss(cluster.start(0), 1);
+            assertThat(cluster.node(0)
+                            .documents()
+                            .get(cluster.state().requireIndex("a"), "new", _ -> {})
+                            .join())
+                    .isNotInstanceOf(Lookup.Found.class);
+        }
+    }
+
+    @Test
+    void aLostCheckpointDoesNotPutOldWritesUnderANewMapping() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            Path folder = withTrimmableLog(cluster, versioned(1));
+            assertThat(send(
+                            cluster,
+                            new Write.Create("loose", "{\"later\":\"text\"}".getBytes(StandardCharsets.UTF_8))))
+                    .isInstanceOf(WriteResult.Applied.class);
+            cluster.admin()
+                    .putMapping("a", new Mapping(List.of(new Mapping.Field("later", FieldType.LONG))))
+                    .join();
+            cluster.crash(0);
+            inflict(Damage.CHECKPOINT, folder);
+            dropStartOfLog(folder);
+
+            acceptLoss(cluster.start(0), 1);
+            assertThat(cluster.count("a")).isEqualTo(3);
+        }
+    }
+
+    /** One shard with two documents, each in a segment of its own. */
+    private static Path withTrimmableLog(TestCluster cluster, Write first) throws IOException {
+        cluster.awaitGreen();
+        cluster.createIndex("a", 1, 0);
+        send(cluster, first);
+        cluster.node(0).data().checkpointNow().join();
+        cluster.stop(0);
+        cluster.start(0).awaitGreen();
+        cluster.write("a", 1);
+        cluster.node(0).data().checkpointNow().join();
+        return cluster.folder(0, cluster.groups("a").getFirst());
+    }
+
+    private static Write versioned(int version) {
+        return new Write.Index(
+                "fed", source(version), Optional.empty(), Optional.of(new Write.External(version, false)));
     }
 
     private static byte[] source(int n) {

@@ -16,6 +16,11 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 public final class ClosedLog {
     public interface Entries {
         void accept(Machine.Position position, byte[] entry) throws IOException;
+
+        /** Whether to go on, though some entries up to this index are lost. */
+        default boolean passesGapThrough(long index) {
+            return false;
+        }
     }
 
     private final LogFolder folder;
@@ -36,7 +41,7 @@ public final class ClosedLog {
     }
 
     /**
-     * Gives the entries that follow a state, committed or not, as far as the first gap or flaw. Changes nothing.
+     * Gives the entries that follow a state, committed or not, as far as the first gap or flaw that their taker does not pass. Changes nothing.
      *
      * @param state of term 0 if that is not known
      * @return the index that it has reached
@@ -45,17 +50,15 @@ public final class ClosedLog {
         EntryParts<ByteString> parts = new EntryParts<>(EntryChunk::bodyOf);
         long reached = state.index();
         for (LogSegment segment : segments()) {
-            List<LogEntryProto> sound = new ArrayList<>();
-            segment.read(sound::add);
-            for (LogEntryProto entry : sound) {
+            for (LogEntryProto entry : segment.soundEntries()) {
                 // A snapshot has overtaken a log that has another entry in the state's place.
                 boolean overtaken =
                         entry.getIndex() == state.index() && state.term() > 0 && entry.getTerm() != state.term();
-                if (overtaken || entry.getIndex() > reached + 1) {
+                if (overtaken || (entry.getIndex() > reached + 1 && !entries.passesGapThrough(entry.getIndex() - 1))) {
                     return reached;
                 }
-                if (entry.getIndex() == reached + 1) {
-                    reached++;
+                if (entry.getIndex() > reached) {
+                    reached = entry.getIndex();
                     if (EntryChunk.isOfItsTerm(entry)
                             && parts.add(entry)
                             && !EntryChunk.has(entry, EntryChunk.MARKER)) {

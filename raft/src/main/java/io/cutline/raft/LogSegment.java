@@ -29,6 +29,9 @@ record LogSegment(Path file, long start, OptionalLong end) {
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
     private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
 
+    /** Every entry begins with it. That spares the search beyond a flaw a checksum at each byte. */
+    private static final byte TAG_OF_TERM = LogEntryProto.TERM_FIELD_NUMBER << 3;
+
     /** The least that a disk writes all at once. */
     private static final int SECTOR_BYTES = 512;
 
@@ -87,6 +90,20 @@ record LogSegment(Path file, long start, OptionalLong end) {
         return new Contents(entries, offset, damaged, damaged && !mayBeTorn(bytes, offset));
     }
 
+    /** Every sound entry, also beyond a flaw. */
+    List<LogEntryProto> soundEntries() throws IOException {
+        byte[] bytes = FileBytes.of(file).bytes();
+        List<LogEntryProto> entries = new ArrayList<>();
+        for (int offset = HEADER.length; offset < bytes.length; ) {
+            long next = entries.isEmpty() ? start : entries.getLast().getIndex() + 1;
+            Optional<Sound> found =
+                    entryAt(bytes, offset).filter(sound -> sound.entry().getIndex() >= next);
+            found.ifPresent(sound -> entries.add(sound.entry()));
+            offset += found.map(Sound::bytes).orElse(1);
+        }
+        return entries;
+    }
+
     /**
      * Writes the entries after an index over themselves. After a sync that failed, Linux still shows their bytes, but counts them as
      * written, so no later sync would put them on the disk.
@@ -138,27 +155,36 @@ record LogSegment(Path file, long start, OptionalLong end) {
     /** Adds the entry at this offset and gives its size, or gives 0 if there is no sound entry. */
     private int readEntry(byte[] bytes, int offset, List<Machine.Position> entries, Consumer<LogEntryProto> onEntry)
             throws IOException {
+        Optional<Sound> found =
+                entryAt(bytes, offset).filter(sound -> sound.entry().getIndex() == start + entries.size());
+        found.map(Sound::entry).ifPresent(entry -> {
+            entries.add(new Machine.Position(entry.getTerm(), entry.getIndex()));
+            onEntry.accept(entry);
+        });
+        return found.map(Sound::bytes).orElse(0);
+    }
+
+    private record Sound(LogEntryProto entry, int bytes) {}
+
+    private static Optional<Sound> entryAt(byte[] bytes, int offset) throws IOException {
         try {
             CodedInputStream in = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
             int length = in.readRawVarint32();
             int prefix = in.getTotalBytesRead();
-            if (length <= 0 || length > bytes.length - offset - prefix - Integer.BYTES) {
-                return 0;
+            if (length <= 0
+                    || length > bytes.length - offset - prefix - Integer.BYTES
+                    || bytes[offset + prefix] != TAG_OF_TERM) {
+                return Optional.empty();
             }
             CRC32C crc = new CRC32C();
             crc.update(bytes, offset, prefix + length);
             if ((int) crc.getValue() != ByteBuffer.wrap(bytes).getInt(offset + prefix + length)) {
-                return 0;
+                return Optional.empty();
             }
             LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, offset + prefix, length);
-            if (entry.getIndex() != start + entries.size()) {
-                return 0;
-            }
-            entries.add(new Machine.Position(entry.getTerm(), entry.getIndex()));
-            onEntry.accept(entry);
-            return prefix + length + Integer.BYTES;
+            return Optional.of(new Sound(entry, prefix + length + Integer.BYTES));
         } catch (InvalidProtocolBufferException e) {
-            return 0;
+            return Optional.empty();
         }
     }
 }

@@ -17,6 +17,12 @@ public interface Shard extends AutoCloseable {
     /** A longer source may be that of a wide document, since a flush keeps its values beside it. */
     int WIDE_SOURCE_BYTES = 1 << 20;
 
+    /**
+     * A memtable is flushed only between entries, and a tiny update writes its whole document anew. Past this, the rest of an
+     * entry's updates are refused. It is the same on every node, whatever its heap, since all copies must refuse alike.
+     */
+    long MOST_REWRITTEN_BYTES = 12 << 20;
+
     /** A log entry's place, and its leader's wall clock, by which tombstones expire alike on every replica. */
     record Stamp(long logIndex, long term, long timeMillis) {}
 

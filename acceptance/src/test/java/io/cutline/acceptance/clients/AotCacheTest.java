@@ -30,7 +30,9 @@ class AotCacheTest {
             Program.run(Map.of(), "sh", "-c", COPY, Program.HOME.toString(), home.toString())
                     .require();
             cluster.stop(0);
-            assertThat(cutline(Map.of("CUTLINE_NO_TRAINING", ""), "build")).doesNotContain("untrained");
+            assertThat(cutline(Map.of("CUTLINE_NO_TRAINING", ""), "build"))
+                    .as(Files.readString(home.resolve("build/training.log")))
+                    .doesNotContain("untrained");
 
             assertThat(startAndQuery(cluster)).contains("io.cutline.server.Node source: shared objects file");
 

@@ -1,6 +1,7 @@
 package io.cutline.cluster.admin;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
 import io.cutline.cluster.recovery.ReplicaReport;
@@ -59,7 +60,17 @@ final class Diagnosis {
                         Maps.filterKeys(survey.reports(), state.nodes()::containsKey), NodeReport::newestLevel)),
                 survey.leader(state.metadata()),
                 List.copyOf(replicas),
-                Stream.concat(fatal.stream(), lesser.stream()).toList());
+                Streams.concat(fatal.stream(), lesser.stream(), forgottenReplicas())
+                        .toList());
+    }
+
+    /** They change no colour, since the cluster waits for none of them. */
+    private Stream<String> forgottenReplicas() {
+        return survey.reports().entrySet().stream()
+                .filter(report -> !report.getValue().forgotten().isEmpty())
+                .map(report ->
+                        "node %s keeps replicas that may have the only copy of some writes: %s. Before you delete one, read it with: cutline salvage FOLDER"
+                                .formatted(report.getKey(), report.getValue().forgotten()));
     }
 
     private void examine(IndexInfo index) {

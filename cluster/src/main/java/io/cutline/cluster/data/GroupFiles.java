@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A group's shards in one folder, with the checkpoint that says where in the log a replay must start.
@@ -34,7 +36,9 @@ import org.apache.lucene.util.IOUtils;
  * <p>The shards commit one after another while writes go on, so each may be ahead of the checkpoint, and never behind.
  */
 final class GroupFiles implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupFiles.class);
     private static final String CHECKPOINT = "checkpoint";
+    private static final String SPARE_MAPPING = "mapping.spare";
 
     /** A large shard is read through for its checksums, and a new one mostly waits for its syncs. */
     private static final int OPENED_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
@@ -99,6 +103,29 @@ final class GroupFiles implements AutoCloseable {
                 throw new CorruptReplicaException(
                         folder.resolve(nameOf(i)) + " lacks writes that it had committed", null);
             }
+        }
+        keepSpareMapping();
+    }
+
+    /** Of all that the checkpoint says, only its mapping cannot be had from the shards or the log. */
+    private void keepSpareMapping() {
+        try {
+            if (checkpoint.position().index() >= 0
+                    && !spareMappingIn(folder).equals(Optional.of(checkpoint.mapping()))) {
+                CheckedFile.write(folder.resolve(SPARE_MAPPING), Mapping.class, checkpoint.mapping());
+            }
+        } catch (IOException e) {
+            // A full disk must not close a replica for this. The next checkpoint tries again.
+            LOG.warn("Cannot keep a spare of the mapping in {}: {}", folder, e.toString());
+        }
+    }
+
+    /** Empty if it is missing or damaged. */
+    static Optional<Mapping> spareMappingIn(Path folder) throws IOException {
+        try {
+            return CheckedFile.read(folder.resolve(SPARE_MAPPING), Mapping.class);
+        } catch (CorruptReplicaException _) {
+            return Optional.empty();
         }
     }
 
@@ -169,6 +196,7 @@ final class GroupFiles implements AutoCloseable {
             }
             reached.writeIn(folder);
             checkpoint = reached;
+            keepSpareMapping();
         });
     }
 

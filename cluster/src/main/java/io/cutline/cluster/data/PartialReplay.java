@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
 import io.cutline.raft.ClosedLog;
@@ -11,12 +12,14 @@ import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * Replays a log into a shard that has lost some of its documents.
+ * Replays a log into a shard, where the one has lost some of its entries or the other some of its documents.
  *
  * <p>The log has requests, and not their outcomes. A write to an id that is now unknown may or may not have taken a sequence number,
  * so later rows may have had other numbers than they get here, and clients' conditions name those. This keeps bounds on the
@@ -26,22 +29,52 @@ final class PartialReplay implements ClosedLog.Entries {
     /** The numbers that a replayed row may have had at first. */
     private record Numbers(long least, long most) {}
 
+    private static final long UNBOUNDED = Long.MAX_VALUE / 2;
+
     private final Shard shard;
+    private final Mapping newest;
     private final int number;
     private final long heldIndex;
     private final Map<String, Numbers> replayed = new HashMap<>();
+
+    /** The ids whose rows may differ from the first run's, so that a write to one may have had another outcome. */
+    private final Set<String> doubtful = new HashSet<>();
+
     private Mapping mapping;
+    private boolean mayLackFields;
     private Numbers last;
 
-    /** @param heldIndex that of the last entry which the shard's segments were made of */
-    PartialReplay(Shard shard, int number, Mapping mapping, long heldIndex) {
+    /** A lost entry may have given any row a number above this. */
+    private long lastBeforeGap = Long.MAX_VALUE;
+
+    /**
+     * @param newest the metadata's, for a document with fields that a lost entry may have mapped
+     * @param heldIndex that of the last entry which the shard's segments were made of
+     */
+    PartialReplay(Shard shard, int number, Mapping mapping, Mapping newest, long heldIndex) {
+        this.newest = newest;
         this.shard = shard;
         this.number = number;
         this.mapping = mapping;
         this.heldIndex = heldIndex;
         // With no commit left, nothing says how far the numbers had got.
-        long heldSeqNo = heldIndex < 0 ? Long.MAX_VALUE / 2 : shard.maxSeqNo();
+        long heldSeqNo = heldIndex < 0 ? UNBOUNDED : shard.maxSeqNo();
         last = new Numbers(shard.maxSeqNo(), heldSeqNo);
+    }
+
+    Mapping mapping() {
+        return mapping;
+    }
+
+    @Override
+    public boolean passesGapThrough(long index) {
+        if (index > heldIndex) {
+            lastBeforeGap = Math.min(lastBeforeGap, last.least());
+            last = new Numbers(last.least(), UNBOUNDED);
+            replayed.replaceAll((_, numbers) -> new Numbers(numbers.least(), UNBOUNDED));
+        }
+        mayLackFields = true;
+        return true;
     }
 
     @Override
@@ -59,13 +92,25 @@ final class PartialReplay implements ClosedLog.Entries {
                 // The shard's pins and epochs went with its damaged segments.
                 .filter(write -> !(write instanceof Write.Renumber || write instanceof Write.Pinning))
                 .toList();
+        long rewrittenBefore = shard.rewrittenBytes();
+        boolean mayBeOverLimit = false;
         for (Write write : writes) {
-            apply(stamp, write);
+            Lookup old = shard.get(write.id());
+            boolean rewrites = write instanceof Write.Update || write instanceof Write.UpdateBySpelling;
+            if (!(old instanceof Lookup.Found) || (rewrites && mayBeOverLimit) || lastBeforeGap < UNBOUNDED) {
+                doubtful.add(write.id());
+            }
+            mayBeOverLimit |= rewrites && doubtful.contains(write.id());
+            boolean isOverLimit = shard.rewrittenBytes() - rewrittenBefore > Shard.MOST_REWRITTEN_BYTES;
+            if (rewrites && old instanceof Lookup.Found && isOverLimit) {
+                tookNoNumber(write);
+            } else {
+                apply(stamp, write, old);
+            }
         }
     }
 
-    private void apply(Shard.Stamp stamp, Write write) throws IOException {
-        Lookup old = shard.get(write.id());
+    private void apply(Shard.Stamp stamp, Write write, Lookup old) throws IOException {
         Optional<Write.Expected> condition = conditionOf(write);
         boolean met = condition
                 .filter(expected -> mayHaveMet(expected, write.id(), old))
@@ -73,22 +118,40 @@ final class PartialReplay implements ClosedLog.Entries {
         Numbers was = replayed.get(write.id());
         if (condition.isPresent() && was != null && !met) {
             // It was refused, and might match the row's new number by chance.
+            tookNoNumber(write);
             return;
         }
-        boolean inDoubt = old instanceof Lookup.Found
-                ? met && was != null && was.least() < was.most()
-                : !(write instanceof Write.Index index
-                        && condition.isEmpty()
-                        && index.external().isEmpty());
         long before = shard.maxSeqNo();
-        WriteResult result = shard.apply(stamp, mapping, List.of(met ? withoutCondition(write) : write))
-                .getFirst();
-        if (shard.maxSeqNo() > before) {
-            // Of several writes with one condition, only the first was taken.
-            long least = Math.max(last.least(), met ? condition.orElseThrow().seqNo() : -1) + 1;
-            replayed.put(write.id(), new Numbers(least, last.most() + 1));
-            last = new Numbers(last.least() + (inDoubt ? 0 : 1), last.most() + 1);
-        } else if (inDoubt && !(result instanceof WriteResult.Unchanged)) {
+        applyAsMapped(stamp, met ? withoutCondition(write) : write);
+        if (shard.maxSeqNo() == before) {
+            tookNoNumber(write);
+            return;
+        }
+        if (write instanceof Write.Index index
+                && condition.isEmpty()
+                && index.external().isEmpty()) {
+            doubtful.remove(write.id());
+        } else if (met && was != null && was.least() < was.most()) {
+            doubtful.add(write.id());
+        }
+        // Of several writes with one condition, only the first was taken.
+        long least = Math.max(last.least(), met ? condition.orElseThrow().seqNo() : -1) + 1;
+        replayed.put(write.id(), new Numbers(least, last.most() + 1));
+        last = new Numbers(last.least() + (doubtful.contains(write.id()) ? 0 : 1), last.most() + 1);
+    }
+
+    private void applyAsMapped(Shard.Stamp stamp, Write write) throws IOException {
+        if (shard.apply(stamp, mapping, List.of(write)).getFirst() instanceof WriteResult.Failed failed
+                && failed.code() == ErrorCode.UNMAPPED_FIELD
+                && mayLackFields
+                && newest.isNewerThan(mapping)) {
+            mapping = newest;
+            shard.apply(stamp, mapping, List.of(write));
+        }
+    }
+
+    private void tookNoNumber(Write write) {
+        if (doubtful.contains(write.id())) {
             last = new Numbers(last.least(), last.most() + 1);
         }
     }
@@ -96,7 +159,8 @@ final class PartialReplay implements ClosedLog.Entries {
     private boolean mayHaveMet(Write.Expected expected, String id, Lookup old) {
         Numbers numbers = replayed.get(id);
         if (numbers == null) {
-            return old instanceof Lookup.Missing && expected.seqNo() <= last.most();
+            return (old instanceof Lookup.Missing || expected.seqNo() > lastBeforeGap)
+                    && expected.seqNo() <= last.most();
         }
         return old instanceof Lookup.Found(Version version, byte[] _)
                 && expected.isMetBy(new Version(

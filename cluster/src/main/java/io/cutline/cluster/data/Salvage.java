@@ -1,6 +1,7 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.disk.ReplicaFolder;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.disk.Durable;
 import io.cutline.core.wire.Codec;
 import io.cutline.net.state.GroupInfo;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.lucene.index.CorruptIndexException;
@@ -28,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a group's only replica out of the files of one that cannot go on as it is: its sound shards, its log up to the first flaw, and the
+ * Makes a group's only replica out of the files of one that cannot go on as it is: its sound shards, its log's sound entries, and the
  * sound segments of the other shards. The replica must be closed.
  */
 public final class Salvage {
@@ -75,9 +77,11 @@ public final class Salvage {
         }
         plan.from().writeIn(shards);
         GroupFiles.Checkpoint reached;
+        long beforeFlaw;
         long lastIndex;
         try (GroupMachine machine = machines.apply(into)) {
-            lastIndex = log(folder).replayAfter(plan.from().position(), machine::apply);
+            beforeFlaw = log(folder).replayAfter(plan.from().position(), machine::apply);
+            lastIndex = beforeFlaw;
             machine.checkpoint(() -> {});
             reached = machine.files().checkpoint();
             // A shard may have committed entries beyond the flaw, and would skip new ones with their numbers.
@@ -85,12 +89,26 @@ public final class Salvage {
                 lastIndex = Math.max(lastIndex, shard.appliedLogIndex());
             }
         }
-        for (int shard = group.firstShard(); group.holds(shard); shard++) {
-            if (!plan.everyShard() && !plan.sound().contains(shard)) {
+        Mapping mapping = reached.mapping();
+        for (int number = group.firstShard(); group.holds(number); number++) {
+            OptionalLong held = OptionalLong.empty();
+            if (!plan.everyShard() && !plan.sound().contains(number)) {
                 // That replay began from nothing, and so has let in writes that were refused.
-                IOUtils.rm(GroupFiles.shardIn(shards, shard));
-                reached.seqNos()[shard - group.firstShard()] =
-                        replayOverSoundSegments(folder, into, shard, plan.from());
+                IOUtils.rm(GroupFiles.shardIn(shards, number));
+                held = OptionalLong.of(copySoundSegments(folder, into, number));
+            }
+            try (Shard shard = opener.open(Files.createDirectories(Seed.shardIn(into, number)), number)) {
+                var rest = new PartialReplay(
+                        shard,
+                        number,
+                        plan.from().mapping(),
+                        index.mapping(),
+                        held.orElse(Math.max(beforeFlaw, shard.appliedLogIndex())));
+                lastIndex =
+                        Math.max(lastIndex, log(folder).replayAfter(plan.from().position(), rest));
+                shard.commit();
+                reached.seqNos()[number - group.firstShard()] = shard.maxSeqNo();
+                mapping = rest.mapping().isNewerThan(mapping) ? rest.mapping() : mapping;
             }
         }
         long term = Math.max(
@@ -98,19 +116,8 @@ public final class Salvage {
         Position start = new Position(term, lastIndex + 1);
         // A copy that lacks documents must not pass for one that contains a replica which has them.
         Lineage lineage = plan.everyShard() ? reached.knownLineage() : Lineage.unknownThrough(start);
-        new GroupFiles.Checkpoint(start, reached.mapping(), reached.seqNos(), Optional.of(lineage)).writeIn(shards);
+        new GroupFiles.Checkpoint(start, mapping, reached.seqNos(), Optional.of(lineage)).writeIn(shards);
         log(into).beginAfter(start, List.of(self));
-    }
-
-    /** Gives the copy's last sequence number. */
-    private long replayOverSoundSegments(Path folder, Path into, int number, GroupFiles.Checkpoint from)
-            throws IOException {
-        long held = copySoundSegments(folder, into, number);
-        try (Shard shard = opener.open(Files.createDirectories(Seed.shardIn(into, number)), number)) {
-            log(folder).replayAfter(from.position(), new PartialReplay(shard, number, from.mapping(), held));
-            shard.commit();
-            return shard.maxSeqNo();
-        }
     }
 
     /** Gives the index of the last log entry that they were made of. */
@@ -166,14 +173,13 @@ public final class Salvage {
             LOG.warn("Going by the log alone: {}", e.getMessage());
         }
         GroupFiles.Checkpoint empty = GroupFiles.Checkpoint.empty(group);
+        Mapping mapping =
+                GroupFiles.spareMappingIn(GroupMachine.shardsIn(folder)).orElse(index.mapping());
         return log(folder)
                 .first()
                 .filter(first -> first.index() > 0)
                 .map(first -> new GroupFiles.Checkpoint(
-                        new Position(first.term(), first.index() - 1),
-                        index.mapping(),
-                        empty.seqNos(),
-                        Optional.empty()))
+                        new Position(first.term(), first.index() - 1), mapping, empty.seqNos(), Optional.empty()))
                 .orElse(empty);
     }
 

@@ -297,6 +297,15 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
         return groups;
     }
 
+    /** Their paths within this folder. None if they cannot be listed. */
+    public List<String> forgotten() {
+        return Stream.ofNullable(root.resolve("forgotten").toFile().list())
+                .flatMap(Stream::of)
+                .sorted()
+                .map(name -> "forgotten/" + name)
+                .toList();
+    }
+
     public ReplicaFolder replica(UUID group) {
         String name = group.toString();
         return new ReplicaFolder(

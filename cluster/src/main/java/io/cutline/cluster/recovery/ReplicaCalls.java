@@ -4,6 +4,7 @@ import io.cutline.cluster.meta.LossPlan;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.Doubt;
 import io.cutline.raft.RaftReplica;
@@ -25,18 +26,20 @@ public final class ReplicaCalls {
     /**
      * @param stateVersion that of the newest state that the node has seen
      * @param newestLevel the highest {@link WireLevel} that its build knows
+     * @param forgotten the folders in which it keeps replicas that no group has
      */
     public record NodeReport(
             long stateVersion,
             Map<UUID, ReplicaReport> replicas,
             @Added(tag = 6, skippable = true) List<Doubt> doubts,
-            @Added(tag = 20, skippable = true) int newestLevel) {
+            @Added(tag = 20, skippable = true) int newestLevel,
+            @Since(8) @Added(tag = 21, skippable = true) List<String> forgotten) {
         public NodeReport {
             newestLevel = Math.max(newestLevel, WireLevel.OLDEST);
         }
 
         public NodeReport(long stateVersion, Map<UUID, ReplicaReport> replicas) {
-            this(stateVersion, replicas, List.of(), WireLevel.NEWEST);
+            this(stateVersion, replicas, List.of(), WireLevel.NEWEST, List.of());
         }
     }
 

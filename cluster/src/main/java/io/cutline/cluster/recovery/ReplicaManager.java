@@ -83,6 +83,7 @@ public final class ReplicaManager implements AutoCloseable {
     private final ThreadScheduler reconciler = new ThreadScheduler("replica manager");
     private final ThreadScheduler scrubber = new ThreadScheduler("scrubber");
     private volatile Duties.Known applied = new Duties.Known(Map.of(), false, Set.of());
+    private volatile List<String> forgotten = List.of();
     private volatile boolean admitted;
     private boolean closed;
 
@@ -147,6 +148,7 @@ public final class ReplicaManager implements AutoCloseable {
         if (closed) {
             return;
         }
+        forgotten = folder.forgotten();
         Duties.Known known = duties.now();
         if (known.complete() || !known.replicas().isEmpty()) {
             stampFolder();
@@ -228,7 +230,7 @@ public final class ReplicaManager implements AutoCloseable {
                                 .thenAccept(report -> reports.put(replica.getKey(), report)))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new ReplicaCalls.NodeReport(
-                        context.metadata().state().version(), reports, doubts(), WireLevel.NEWEST));
+                        context.metadata().state().version(), reports, doubts(), WireLevel.NEWEST, forgotten));
     }
 
     private void scrubAfter(UUID last) {

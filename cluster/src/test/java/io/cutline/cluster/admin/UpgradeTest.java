@@ -67,7 +67,9 @@ class UpgradeTest {
             transport = new NettyTransport(
                     name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty(), level);
             transport.serve(
-                    REPORT, (_, _) -> CompletableFuture.completedFuture(new NodeReport(1, Map.of(), List.of(), build)));
+                    REPORT,
+                    (_, _) -> CompletableFuture.completedFuture(
+                            new NodeReport(1, Map.of(), List.of(), build, List.of())));
             transport.serve(LEVEL, (_, _) -> CompletableFuture.completedFuture(level.inForce()));
             upgrade = new Upgrade(
                     transport, level, folder, UpgradeTest.this::state, new StatusCollector(transport, scheduler));

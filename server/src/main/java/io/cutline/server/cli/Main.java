@@ -14,7 +14,13 @@ import picocli.CommandLine.Option;
         name = "cutline",
         versionProvider = Build.class,
         description = "Exact SQL joins across sharded, continuously refreshing document indices.",
-        subcommands = {ClusterCommand.class, NodeCommand.class, SecurityCommand.class, AdminCommand.class},
+        subcommands = {
+            ClusterCommand.class,
+            NodeCommand.class,
+            SecurityCommand.class,
+            AdminCommand.class,
+            SalvageCommand.class
+        },
         footer = {
             "  demo     Starts a cluster with sample data, and runs the example join.",
             "  load     Loads a CSV, JSON or Parquet file into an index.",

@@ -19,12 +19,6 @@ import org.apache.lucene.util.BytesRef;
 
 /** Applies the writes of one log entry to a view's open memtable. A write is checked in full before it changes anything. */
 final class EntryApplier {
-    /**
-     * A memtable is flushed only between entries, and a tiny update writes its whole document anew. Past this, the rest of an
-     * entry's updates are refused. It is the same on every node, whatever its heap, since all copies must refuse alike.
-     */
-    private static final long MOST_REWRITTEN_BYTES = 12 << 20;
-
     /** The old source, its text, its tree, the new source, and then all that any document takes. */
     private static final int MEMORY_PER_PATCHED_BYTE = 8;
 
@@ -140,12 +134,12 @@ final class EntryApplier {
         if (!(old instanceof Newest.Row row)) {
             return put(update.id(), old, update.upsert().orElseThrow(), number);
         }
-        if (rewrittenBytes > MOST_REWRITTEN_BYTES) {
+        if (rewrittenBytes > Shard.MOST_REWRITTEN_BYTES) {
             throw ErrorCode.OVERLOADED.error(
                     "[",
                     update.id(),
                     "]: the updates before it have rewritten ",
-                    MOST_REWRITTEN_BYTES >> 20,
+                    Shard.MOST_REWRITTEN_BYTES >> 20,
                     " MB of this shard's documents at once; send it again");
         }
         byte[] narrow = row.part().source(row.row(), reads);

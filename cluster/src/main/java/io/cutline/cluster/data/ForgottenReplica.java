@@ -1,0 +1,106 @@
+package io.cutline.cluster.data;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.settings.NodeSettings;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
+import io.cutline.shard.Lookup;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.ShardStore;
+import io.cutline.shard.store.LuceneShardStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+
+/** Reads a replica that no group has any more, without a node or its metadata. */
+public final class ForgottenReplica {
+    private static final Pattern NAME = Pattern.compile("([-\\p{XDigit}]{36})-[0-9]+");
+
+    /** Only pins are tied to the real one. */
+    private static final UUID ANY_INDEX = new UUID(0, 0);
+
+    private static final ScanSpec IDS = new ScanSpec(List.of(Column.ID), Expr.TRUE, List.of(), List.of(0));
+
+    public interface Sink {
+        void accept(String id, byte[] source) throws IOException;
+    }
+
+    private ForgottenReplica() {}
+
+    /** Gives each document that a {@link Salvage} keeps. It works in a folder beside the replica's, and changes nothing in that. */
+    public static void read(Path folder, Sink sink) throws IOException {
+        GroupInfo group = groupIn(folder.toRealPath());
+        var index = new IndexInfo(
+                folder.toString(), ANY_INDEX, 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(group));
+        MemoryPool pool = MemoryPool.of(NodeSettings.inForce());
+        Path copy = Files.createTempDirectory(folder.toRealPath().getParent(), "salvage-");
+        try (ShardStore store = new LuceneShardStore(pool, System::nanoTime);
+                ThreadScheduler holds = new ThreadScheduler("holds")) {
+            GroupFiles.Opener opener = (path, shard) ->
+                    store.open(path, new ShardStore.Settings(ANY_INDEX, group.firstShard(), shard, 1), _ -> {});
+            new Salvage(
+                            index,
+                            group,
+                            opener,
+                            path -> new GroupMachine(path, group, opener, new Timeline(holds), GroupMemory.in(pool)))
+                    .copy(folder, copy, "none");
+            for (int number = group.firstShard(); group.holds(number); number++) {
+                try (Shard shard = opener.open(Seed.shardIn(copy, number), number)) {
+                    read(store, shard, sink);
+                }
+            }
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        } finally {
+            IOUtils.rm(copy);
+        }
+    }
+
+    private static void read(ShardStore store, Shard shard, Sink sink) {
+        try (ShardReader reader = ((Shard.Opened.Ready) shard.openReader(shard.maxSeqNo())).reader()) {
+            store.scanner(ANY_INDEX, IDS).scan(reader, -1, (rows, _) -> {
+                for (int row = 0; row < rows.rows(); row++) {
+                    String id = (String) rows.column(0).get(row);
+                    try {
+                        sink.accept(id, ((Lookup.Found) shard.get(id)).source());
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }
+                return true;
+            });
+        }
+    }
+
+    private static GroupInfo groupIn(Path folder) throws IOException {
+        Matcher name = NAME.matcher(String.valueOf(folder.getFileName()));
+        IntSummaryStatistics shards = Stream.ofNullable(
+                        GroupMachine.shardsIn(folder).toFile().list())
+                .flatMap(Stream::of)
+                .filter(child -> child.matches("shard-[0-9]{1,4}"))
+                .mapToInt(child -> Integer.parseInt(child.substring("shard-".length())))
+                .summaryStatistics();
+        if (!name.matches()) {
+            throw new IOException(folder + " is not named like a replica in forgotten/");
+        } else if (shards.getCount() == 0) {
+            throw new IOException(folder + " has no shards, and so no documents");
+        }
+        return GroupInfo.unstarted(
+                UUID.fromString(name.group(1)), shards.getMin(), shards.getMax() - shards.getMin() + 1, List.of());
+    }
+}
