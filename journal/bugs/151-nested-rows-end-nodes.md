@@ -14,5 +14,9 @@ in some 30 bytes an element that nothing refused.
 
 **Cost.** A filter on such a segment visits every element, and the first one builds the codes. That was not timed.
 
-**Left.** A query still builds the codes for a whole segment, at 4 to 8 bytes an element, and nothing refuses them. So a query of a far larger
-segment can end a node, and so can its replay at a start. The whole fix is to count elements in `MergePlan`, which was not tried.
+**The second fix.** A query still built the codes of a whole segment, however large. Merges, of archives too, now stop at 4 million elements of one nested table. A memtable counts 8 bytes for each element,
+which bounds a flushed segment. Where an earlier build has left a larger segment, its columns are built one at a time, and one that the cache's whole budget could not hold fails with 53200.
+`ManyElementsTest.mergesStopAtMillionsOfElements` and `ColumnCacheTest.codesOfMoreElementsThanTheHeapHoldsAreRefused` show these.
+A shard of orders with 50 lines now has a segment for each 80,000 orders or fewer, and every write looks its id up in each. That was not timed.
+
+**Left.** No merge splits a segment that is too large already. Elements in documents that are older than their nested field are not counted, so there too only the refusal protects the node.

@@ -1,5 +1,7 @@
 package io.cutline.core.data;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
@@ -65,8 +67,15 @@ public record Mapping(
     /** @param options one that takes no value has the empty string */
     public record Field(
             String name, FieldType type, @Added(tag = 1) Map<FieldOption, String> options) {
+        /** The fields of one nested field all have its long {@link #nesting}, and a node holds each mapping several times. */
+        private static final Interner<Map<FieldOption, String>> OPTIONS = Interners.newWeakInterner();
+
+        private static final Interner<String> NAMES = Interners.newWeakInterner();
+
         public Field {
-            options = options.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(options));
+            name = NAMES.intern(name);
+            options =
+                    options.isEmpty() ? Map.of() : OPTIONS.intern(Collections.unmodifiableMap(new TreeMap<>(options)));
         }
 
         public Field(String name, FieldType type) {
@@ -260,9 +269,12 @@ public record Mapping(
     /** This mapping with the fields that it lacks. Refuses a change of a field, and a name used for both a value and an object. */
     public Mapping with(List<Field> more) {
         List<Field> merged = new ArrayList<>(fields);
+        DottedNames<Field> byName = DottedNames.of(fields, Field::name);
         for (Field added : more) {
-            if (!merged.contains(added)) {
-                merged.forEach(known -> refuseClash(known, added));
+            if (!added.equals(byName.get(added.name()))) {
+                byName.along(added.name()).forEach(known -> refuseClash(known, added));
+                byName.below(added.name()).forEach(known -> refuseClash(known, added));
+                byName.put(added.name(), added);
                 merged.add(added);
             }
         }
@@ -307,17 +319,20 @@ public record Mapping(
 
     /** Whether it can take a field of that name. */
     public boolean isFree(Field added) {
-        return fields.stream().noneMatch(added::clashesWith) && !hasObjectAt(added.name());
+        return fields.stream().noneMatch(added::clashesWith)
+                && objects().firstFrom(added.name()).isEmpty();
     }
 
-    private boolean hasObjectAt(String name) {
-        String prefix = name + ".";
-        return dynamic.keySet().stream().anyMatch(object -> object.equals(name) || object.startsWith(prefix));
+    /** Those that say what becomes of new fields. */
+    public DottedNames<String> objects() {
+        return DottedNames.of(dynamic.keySet(), object -> object);
     }
 
     private Mapping checkObjects() {
+        DottedNames<String> objects = objects();
         for (Field field : fields) {
-            if (field.type() != FieldType.NESTED && hasObjectAt(field.name())) {
+            if (field.type() != FieldType.NESTED
+                    && objects.firstFrom(field.name()).isPresent()) {
                 throw ErrorCode.BAD_REQUEST.error("[", field.name(), "] is the name of both a value and an object");
             }
         }

@@ -1,7 +1,9 @@
 package io.cutline.shard.column;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.settings.NodeSetting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -24,6 +26,12 @@ public final class CachedColumn {
     private static final int TICKS_TO_REPAY = 120;
 
     private static final int WORKING_BYTES_PER_ROW = 32;
+    private static final int BYTES_TO_BUILD_NARROW = 6;
+    private static final int BYTES_TO_BUILD_WIDE = 14;
+
+    /** Enough for the elements of any segment that is merged today. */
+    private static final long LEAST_WORK_BYTES = 64 << 20;
+
     private static final int STEPS_PER_BLOCK = 16 * Codes.BLOCK_ROWS;
 
     private final ColumnCache cache;
@@ -96,11 +104,31 @@ public final class CachedColumn {
         }
     }
 
-    /** A segment's documents are bounded, but their elements are not. So many are scanned, and never sorted or built ahead of need. */
+    /** Earlier builds merged segments whatever their elements. So many are scanned, and never sorted or built ahead of need. */
     private boolean hasTooManyElements() {
         return field.column().isNested()
                 && PartColumns.isLarge(source)
                 && (long) WORKING_BYTES_PER_ROW * source.rows() > cache.budgetBytes() / 2;
+    }
+
+    private Codes.Builder newBuilder(int rows, Dictionary dictionary) {
+        requireHeap(BYTES_TO_BUILD_NARROW);
+        Codes.Builder builder = new Codes.Builder(rows, dictionary);
+        builder.beforeWidening(() -> requireHeap(BYTES_TO_BUILD_WIDE));
+        return builder;
+    }
+
+    private void requireHeap(long bytesPerRow) {
+        if (hasTooManyElements() && bytesPerRow * source.rows() > Math.max(cache.budgetBytes(), LEAST_WORK_BYTES)) {
+            throw ErrorCode.OUT_OF_MEMORY.error(
+                    "the ",
+                    source.rows(),
+                    " elements of [",
+                    field.column().name(),
+                    "] in one segment take more than ",
+                    NodeSetting.MEMORY.key(),
+                    " allows; give the node more heap, or load the index again");
+        }
     }
 
     public boolean hasPostings() {
@@ -181,7 +209,7 @@ public final class CachedColumn {
         if (dictionary != null && dictionary.identity.equals(declined)) {
             return null;
         }
-        Codes.Builder builder = new Codes.Builder(source.rows(), dictionary);
+        Codes.Builder builder = newBuilder(source.rows(), dictionary);
         return source.load(field.column(), source.rows(), builder) ? builder.build() : null;
     }
 
@@ -245,7 +273,20 @@ public final class CachedColumn {
         }
     }
 
+    /** The heap may have room for just one build of very many elements. */
     private <T> T build(IOSupplier<T> arrays) {
+        if (!hasTooManyElements()) {
+            return buildNow(arrays);
+        }
+        CpuScheduler.lock(cache.hugeBuild);
+        try {
+            return buildNow(arrays);
+        } finally {
+            cache.hugeBuild.unlock();
+        }
+    }
+
+    private <T> T buildNow(IOSupplier<T> arrays) {
         CpuScheduler.lock(building);
         long workingBytes = PartColumns.isLarge(source) ? (long) WORKING_BYTES_PER_ROW * source.rows() : 0;
         cache.recordWork(workingBytes);
@@ -273,7 +314,7 @@ public final class CachedColumn {
         if (codes != null && codes.size() == rows) {
             return codes;
         }
-        Codes.Builder builder = codesBuilder != null ? codesBuilder : new Codes.Builder(rows, field.dictionary());
+        Codes.Builder builder = codesBuilder != null ? codesBuilder : newBuilder(rows, field.dictionary());
         if (!source.load(field.column(), rows, builder)) {
             decline(builder);
             return null;
@@ -301,7 +342,7 @@ public final class CachedColumn {
         if (hasHashes && field.isHashed()) {
             return null;
         }
-        Codes.Builder builder = new Codes.Builder(source.rows(), field.dictionary());
+        Codes.Builder builder = newBuilder(source.rows(), field.dictionary());
         builder.betweenBlocks(() -> Effort.spend(STEPS_PER_BLOCK));
         if (source.load(field.column(), source.rows(), builder)) {
             Codes packed = builder.pack();

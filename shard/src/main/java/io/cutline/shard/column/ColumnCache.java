@@ -49,6 +49,8 @@ public final class ColumnCache {
     private final OffHeapCache offHeapCache;
     private final Turns parsing;
     private final boolean isAside;
+    final ReentrantLock hugeBuild = new ReentrantLock();
+
     private final long budgetBytes;
     private final long dictionaryBudgetBytes;
     private final AtomicLong dictionaryRoomBytes;

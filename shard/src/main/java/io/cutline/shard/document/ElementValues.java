@@ -1,12 +1,16 @@
 package io.cutline.shard.document;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** Reads what the elements of nested fields hold in a stored source. Thread-safe. */
 public final class ElementValues {
@@ -29,41 +33,58 @@ public final class ElementValues {
         boolean counts = Table.isPosition(field);
         return source -> {
             List<Object> values = new ArrayList<>();
-            reader.read(source, (name, value) -> {
-                if (name.equals(field.name())) {
-                    values.add(counts ? (Object) (values.size() + 1L) : value);
-                }
-            });
-            return values;
+            int elements = reader.read(source, (name, element, value) -> {
+                        if (name.equals(field.name())) {
+                            values.addAll(Collections.nCopies(element - values.size(), null));
+                            values.add(value);
+                        }
+                    })
+                    .count(nesting.getLast());
+            values.addAll(Collections.nCopies(elements - values.size(), null));
+            return counts
+                    ? LongStream.rangeClosed(1, elements)
+                            .<Object>mapToObj(Long::valueOf)
+                            .toList()
+                    : values;
         };
     }
 
-    /**
-     * Tells the name and the value of each field in each element, in the source's order of elements. A value is boxed as its column is,
-     * and null if it is missing or does not fit. That of a nested field is the number of its elements.
-     */
-    public void read(byte[] source, BiConsumer<String, Object> visitor) {
-        visitNested(DocumentParser.read(source, paths, Reading.Purpose.QUERY).values(), paths, visitor);
+    public interface Visitor {
+        /**
+         * @param element counts those of one nested field from 0, over the whole source
+         * @param value boxed as its column is. That of a nested field is the number of its elements
+         */
+        void visit(String field, int element, Object value);
     }
 
-    private static void visitNested(Object[] values, MappedPaths paths, BiConsumer<String, Object> visitor) {
-        for (int position = 0; position < values.length; position++) {
-            if (values[position] instanceof Reading.Nested(List<Object[]> elements)) {
-                for (Object[] element : elements) {
-                    visitElement(element, paths.elementsOf(position), visitor);
-                }
+    /** Tells each value that an element has and that fits, in the source's order of elements. Gives each nested field's number of elements. */
+    public Multiset<String> read(byte[] source, Visitor visitor) {
+        Multiset<String> counts = HashMultiset.create();
+        Object[] values =
+                DocumentParser.read(source, paths, Reading.Purpose.QUERY).values();
+        for (int position : paths.own()) {
+            visitNested(values[position], paths, position, counts, visitor);
+        }
+        return counts;
+    }
+
+    private static void visitNested(
+            Object nested, MappedPaths around, int at, Multiset<String> counts, Visitor visitor) {
+        if (nested instanceof Reading.Nested(List<Map<Integer, Object>> elements)) {
+            MappedPaths inside = around.elementsOf(at);
+            int next = counts.add(around.field(at).name(), elements.size());
+            for (Map<Integer, Object> values : elements) {
+                int element = next++;
+                values.forEach((position, value) -> {
+                    visitor.visit(
+                            inside.field(position).name(),
+                            element,
+                            value instanceof Reading.Nested inner
+                                    ? (Object) (long) inner.elements().size()
+                                    : value);
+                    visitNested(value, inside, position, counts, visitor);
+                });
             }
         }
-    }
-
-    private static void visitElement(Object[] values, MappedPaths paths, BiConsumer<String, Object> visitor) {
-        for (int position : paths.own()) {
-            visitor.accept(
-                    paths.field(position).name(),
-                    values[position] instanceof Reading.Nested nested
-                            ? (Object) (long) nested.elements().size()
-                            : values[position]);
-        }
-        visitNested(values, paths, visitor);
     }
 }

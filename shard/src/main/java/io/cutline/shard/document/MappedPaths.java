@@ -40,7 +40,8 @@ final class MappedPaths {
             }
             if (field.type() == FieldType.NESTED) {
                 List<Mapping.Field> inside = mapped.stream()
-                        .filter(each -> each.nesting().contains(field.name()))
+                        .filter(each -> each.name().startsWith(field.name())
+                                && each.nesting().contains(field.name()))
                         .toList();
                 elements.put(position, new MappedPaths(inside, field.nestingInside()));
             }

@@ -2,8 +2,10 @@ package io.cutline.shard.document;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.Suppliers;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.DottedNames;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -12,13 +14,16 @@ import io.cutline.shard.Write;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Finds what a source has beyond a mapping, and types it as OpenSearch's dynamic mapping does. */
@@ -37,8 +42,17 @@ public final class NewFields {
     /** The values, and with a dot after it each nested field and each object that says what becomes of new fields. */
     private final NavigableSet<String> names = new TreeSet<>();
 
+    private final DottedNames<Mapping.Field> fields;
+    private final DottedNames<String> objects;
+
+    /** For the mapped fields, whatever else a source has. */
+    private final Supplier<MappedPaths> paths;
+
     NewFields(Mapping mapping) {
         this.mapping = mapping;
+        fields = DottedNames.of(mapping.fields(), Mapping.Field::name);
+        objects = mapping.objects();
+        paths = Suppliers.memoize(() -> new MappedPaths(mapping.fields()));
         mapping.fields().forEach(field -> (field.type() == FieldType.NESTED ? nested : values).add(field.path()));
         nested.forEach(object -> names.add(object + '.'));
         names.addAll(values);
@@ -66,16 +80,33 @@ public final class NewFields {
     void requireNone(byte[] source) {
         List<Mapping.Field> found = in(source);
         if (!found.isEmpty()) {
-            grownToFit(found, source);
+            requireFit(found, source);
             throw ErrorCode.OVERLOADED.error(
                     "the mapping changed while [", found.getFirst().name(), "] was on its way; send it again");
         }
     }
 
     private Mapping grownToFit(List<Mapping.Field> found, byte[] source) {
-        Mapping grown = mapping.with(found);
-        new DocumentParser(new Mapping(grown.fields())).parse(source);
-        return grown;
+        requireFit(found, source);
+        DocumentParser.read(source, paths.get(), Reading.Purpose.ACCEPT);
+        return mapping.with(found);
+    }
+
+    /** Any number of sources may be refused, so this looks only at the new fields and at what they lie in or could clash with. */
+    private void requireFit(List<Mapping.Field> found, byte[] source) {
+        Set<Mapping.Field> near = new LinkedHashSet<>();
+        Map<String, Mapping.Dynamic> nearObjects = new HashMap<>();
+        for (Mapping.Field field : found) {
+            near.addAll(fields.along(field.name()));
+            fields.firstFrom(field.name()).ifPresent(near::add);
+            objects.firstFrom(field.name()).ifPresent(object -> nearObjects.put(object, mapping.dynamicAt(object)));
+        }
+        Mapping grown = new Mapping(List.copyOf(near), nearObjects, "", 0, 0).with(found);
+        DocumentParser.read(source, new MappedPaths(grown.fields()), Reading.Purpose.ACCEPT);
+    }
+
+    private List<String> nestingAt(String path) {
+        return new Mapping(fields.along(path)).nestingAt(path);
     }
 
     private List<Mapping.Field> in(byte[] source) {
@@ -133,8 +164,7 @@ public final class NewFields {
                                         && field.path().equals(path));
                     }
                     fieldsFor(json, path, inArray)
-                            .forEach(field ->
-                                    found.put(field.name(), Table.checked(field.within(mapping.nestingAt(path)))));
+                            .forEach(field -> found.put(field.name(), Table.checked(field.within(nestingAt(path)))));
                 }
                 if (mapping.fields().size() + found.size() > Mapping.MAX_FIELDS) {
                     throw ErrorCode.BAD_REQUEST.error(

@@ -78,7 +78,11 @@ final class Reading {
     private final JsonParser json;
     private final MappedPaths paths;
     private final Purpose purpose;
+
+    /** One of these has the values. An element may be three bytes long, so it gets no place for each of a thousand fields. */
     private final Object[] values;
+
+    private final Map<Integer, Object> elementValues;
     private final Map<Integer, CutlineException> misfits = new TreeMap<>();
     private final Map<Integer, Elements> arrays = new HashMap<>();
 
@@ -104,26 +108,46 @@ final class Reading {
     /** By the name of a nested field, for the whole source. */
     private final Map<String, Integer> elementCounts;
 
-    /** The elements of a nested field, each with its values by position. */
-    record Nested(List<Object[]> elements) {}
+    /** The elements of a nested field, each with the values that it has, by position. */
+    record Nested(List<Map<Integer, Object>> elements) {}
 
-    private Reading(JsonParser json, MappedPaths paths, Purpose purpose, Map<String, Integer> elementCounts) {
+    private Reading(
+            JsonParser json,
+            MappedPaths paths,
+            Purpose purpose,
+            Map<String, Integer> elementCounts,
+            boolean isElement) {
         this.elementCounts = elementCounts;
         this.json = json;
         this.paths = paths;
         this.purpose = purpose;
-        values = new Object[paths.size()];
+        values = isElement ? null : new Object[paths.size()];
+        elementValues = isElement ? new HashMap<>() : null;
+    }
+
+    private Object get(int position) {
+        return values != null ? values[position] : elementValues.get(position);
+    }
+
+    private void set(int position, Object value) {
+        if (values != null) {
+            values[position] = value;
+        } else if (value != null) {
+            elementValues.put(position, value);
+        } else {
+            elementValues.remove(position);
+        }
     }
 
     /** Reads the object that the parser is at. */
     static Reading of(JsonParser json, MappedPaths paths, Purpose purpose) throws IOException {
-        return new Reading(json, paths, purpose, new HashMap<>()).readWhole("");
+        return new Reading(json, paths, purpose, new HashMap<>(), false).readWhole("");
     }
 
     private Reading readWhole(String object) throws IOException {
         readMembers(object);
-        arrays.forEach((position, elements) -> values[position] = arrayOf(elements, object));
-        misfits.keySet().forEach(position -> values[position] = null);
+        arrays.forEach((position, elements) -> set(position, arrayOf(elements, object)));
+        misfits.keySet().forEach(position -> set(position, null));
         return this;
     }
 
@@ -289,18 +313,18 @@ final class Reading {
     }
 
     private void readElement(int position) throws IOException {
-        Reading element = new Reading(json, paths.elementsOf(position), purpose, elementCounts)
+        Reading element = new Reading(json, paths.elementsOf(position), purpose, elementCounts, true)
                 .readWhole(paths.field(position).name() + '.');
         metUnmapped |= element.metUnmapped;
         metMisfitElement |= element.metMisfit();
         if (purpose != Purpose.QUERY) {
-            values[position] = values[position] instanceof Long count ? count + 1 : 1L;
+            set(position, get(position) instanceof Long count ? count + 1 : 1L);
             return;
         }
-        if (values[position] == null) {
-            values[position] = new Nested(new ArrayList<>());
+        if (get(position) == null) {
+            set(position, new Nested(new ArrayList<>()));
         }
-        ((Nested) values[position]).elements().add(element.values);
+        ((Nested) get(position)).elements().add(element.elementValues);
     }
 
     private void readValue(int[] positions, boolean inArray) throws IOException {
@@ -325,13 +349,13 @@ final class Reading {
                 add(elementsOf(position), value);
             }
         } else if (value != null) {
-            if (outermost != 0 || (inArray && values[position] != null)) {
+            if (outermost != 0 || (inArray && get(position) != null)) {
                 throw field.foundArray();
             }
-            if (values[position] != null) {
+            if (get(position) != null) {
                 throw field.givenTwice();
             }
-            values[position] = value;
+            set(position, value);
         }
     }
 

@@ -21,6 +21,9 @@ final class ElementLists {
     /** The copy that is parsed, a value as a string and as UTF-8, and its list. */
     private static final long MEMORY_PER_WIDE_BYTE = 6;
 
+    /** With its key and a comma. */
+    private static final int LEAST_BYTES_PER_VALUE = 6;
+
     private final List<Mapping.Field> fields;
 
     /** Null if no field is nested. */
@@ -28,16 +31,11 @@ final class ElementLists {
 
     private static final class Filling {
         final ValueList.Builder list = new ValueList.Builder();
-        int owedNulls;
+        int size;
 
-        void add(Object value) {
-            if (value == null) {
-                owedNulls++;
-                return;
-            }
-            for (; owedNulls > 0; owedNulls--) {
-                list.addNull();
-            }
+        void add(int element, Object value) {
+            list.addNulls(element - size);
+            size = element + 1;
             if (value instanceof String text) {
                 list.addText(new BytesRef(text.getBytes(StandardCharsets.UTF_8)));
             } else {
@@ -67,7 +65,9 @@ final class ElementLists {
                 ? 0
                 : (SegmentLayout.isWide(document.source().length) ? MEMORY_PER_WIDE_BYTE : 1L)
                                 * document.source().length
-                        + elements * fields.size();
+                        + Math.min(
+                                elements * fields.size(),
+                                ValueList.mostBytesOfNulls(document.source().length / LEAST_BYTES_PER_VALUE));
     }
 
     /** Tells each field's name and list. */
@@ -76,13 +76,9 @@ final class ElementLists {
             Map<String, Filling> lists = new LinkedHashMap<>();
             values.read(
                     BytesRef.deepCopyOf(document.source()).bytes,
-                    (name, value) ->
-                            lists.computeIfAbsent(name, _ -> new Filling()).add(value));
-            lists.forEach((name, filled) -> {
-                if (filled.list.get().length > 0) {
-                    visitor.accept(name, filled.list.get());
-                }
-            });
+                    (name, element, value) ->
+                            lists.computeIfAbsent(name, _ -> new Filling()).add(element, value));
+            lists.forEach((name, filled) -> visitor.accept(name, filled.list.get()));
         }
     }
 }

@@ -61,7 +61,7 @@ public final class MappingHistory {
     private final Map<String, DocValuesType> kinds = new HashMap<>();
 
     private volatile Parsed parsed;
-    private Mapping mapping = Mapping.EMPTY;
+    private volatile Mapping mapping = Mapping.EMPTY;
 
     private MappingHistory(ColumnDigests columns, long[] fromSeqNos) {
         parsed = new Parsed(columns, fromSeqNos);
@@ -97,6 +97,11 @@ public final class MappingHistory {
     private static ColumnDigests digestsOf(Mapping mapping) {
         return ColumnDigests.of(
                 mapping.fields().stream().map(Mapping.Field::column).toList());
+    }
+
+    /** That of the last {@link #change}, or empty if there has been none. */
+    public Mapping mapping() {
+        return mapping;
     }
 
     /** Before the first {@link #change}. */

@@ -28,6 +28,9 @@ public final class Memtable extends Part {
     /** For its number, its place and its slot among the ids. */
     private static final long BYTES_PER_ENTRY = 48;
 
+    /** An element has a row in each column that is read, however short it is. This also bounds those of a flushed segment. */
+    private static final long BYTES_PER_ELEMENT = 8;
+
     /** A few documents of this size can take seconds to flush. */
     private static final int WIDE_BYTES = 2 * Shard.WIDE_SOURCE_BYTES;
 
@@ -43,6 +46,8 @@ public final class Memtable extends Part {
     /** Without the indices of terms, which keep their own count. */
     private volatile long bytes;
 
+    private boolean hasNested;
+    private long elementBytes;
     private volatile long wideBytes;
     private volatile BooleanSupplier overdue = () -> false;
 
@@ -53,12 +58,23 @@ public final class Memtable extends Part {
     public void add(BytesRef id, Version version, Cells cells, Mapping writtenUnder) {
         if (writtenUnder.fields().size() > mapping.fields().size()) {
             mapping = writtenUnder;
+            hasNested = !ElementCount.nestedIn(mapping).isEmpty();
         }
+        elementBytes += hasNested ? BYTES_PER_ELEMENT * mostElementsIn(cells.source()) : 0;
         Document document = documents.add(id, version, cells);
         long grownBytes = enter(id, documents.size() - 1);
         if (document.sizeInBytes() > WIDE_BYTES) {
             wideBytes = wideBytes() + grownBytes;
         }
+    }
+
+    /** Each begins with a brace, at whatever depth. */
+    private static int mostElementsIn(byte[] source) {
+        int braces = 0;
+        for (byte each : source) {
+            braces += each == '{' ? 1 : 0;
+        }
+        return braces - 1;
     }
 
     public void addTombstone(BytesRef id, Version version, long deletedAtMillis) {
@@ -70,7 +86,10 @@ public final class Memtable extends Part {
     private long enter(BytesRef id, int entry) {
         newest.put(id, entry);
         long before = bytes;
-        bytes = documents.bytes() + tombstones.bytes() + BYTES_PER_ENTRY * (documents.size() + tombstones.size());
+        bytes = documents.bytes()
+                + elementBytes
+                + tombstones.bytes()
+                + BYTES_PER_ENTRY * (documents.size() + tombstones.size());
         return bytes - before;
     }
 

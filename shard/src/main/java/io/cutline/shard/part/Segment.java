@@ -61,6 +61,9 @@ public final class Segment extends Part {
     private final int readBufferBytes;
     private final Codes seqNos;
 
+    /** Negative until it is asked for. */
+    private volatile long mostElements = -1;
+
     /** For {@link #newest}. */
     private final Entries lookUps;
 
@@ -94,6 +97,14 @@ public final class Segment extends Part {
     @Override
     int rowsThroughLastSourceOnly() {
         return rowsThroughLastSourceOnly;
+    }
+
+    /** As {@link ElementCount}. The mapping must be no older than its rows. */
+    public long mostElements(Mapping mapping) throws IOException {
+        if (mostElements < 0) {
+            mostElements = ElementCount.of(reader, mapping);
+        }
+        return mostElements;
     }
 
     /** Rows and tombstones. */

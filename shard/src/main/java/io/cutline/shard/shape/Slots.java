@@ -52,11 +52,8 @@ final class Slots {
                         ? new ValueList(into.text())
                         : null;
             }
-            boolean found = false;
-            while (!found && list != null) {
-                found = list.next(into);
-                list = list.hasNext() ? list : null;
-            }
+            boolean found = list != null && list.nextValue(into);
+            list = found && list.hasNext() ? list : null;
             return found;
         }
     }

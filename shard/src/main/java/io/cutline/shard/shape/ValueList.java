@@ -1,5 +1,6 @@
 package io.cutline.shard.shape;
 
+import io.cutline.core.wire.WireLevel;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -10,9 +11,15 @@ public final class ValueList {
     private static final byte NUMBER = 1;
     private static final byte TEXT = 2;
 
+    /** A count follows. Wire level 8 brought it. */
+    private static final byte NULLS = 3;
+
+    private static final int SHORTEST_RUN = 16;
+
     private final byte[] bytes;
     private final int end;
     private int at;
+    private int nullsLeft;
 
     public ValueList(BytesRef list) {
         bytes = list.bytes;
@@ -21,12 +28,39 @@ public final class ValueList {
     }
 
     public boolean hasNext() {
-        return at < end;
+        return at < end || nullsLeft > 0;
+    }
+
+    /** At most what the nulls before so many values take. */
+    public static long mostBytesOfNulls(int values) {
+        return hasRuns() ? (long) SHORTEST_RUN * values : Long.MAX_VALUE;
+    }
+
+    private static boolean hasRuns() {
+        return WireLevel.allows(8);
+    }
+
+    /** Passes over nulls. False if nothing else is left. */
+    public boolean nextValue(Cell.Value into) {
+        while (at < end) {
+            nullsLeft = 0;
+            if (next(into)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** False for a null. A text shares the list's bytes. */
     public boolean next(Cell.Value into) {
+        if (nullsLeft > 0) {
+            nullsLeft--;
+            return false;
+        }
         byte kind = bytes[at++];
+        if (kind == NULLS) {
+            nullsLeft = (int) readUnsigned() - 1;
+        }
         if (kind != TEXT) {
             return kind == NUMBER && into.set(BitUtil.zigZagDecode(readUnsigned()));
         }
@@ -49,8 +83,14 @@ public final class ValueList {
     public static final class Builder {
         private final BytesRefBuilder bytes = new BytesRefBuilder();
 
-        public void addNull() {
-            bytes.append(NULL);
+        public void addNulls(int count) {
+            if (count >= SHORTEST_RUN && hasRuns()) {
+                add(NULLS, count);
+                return;
+            }
+            for (int i = 0; i < count; i++) {
+                bytes.append(NULL);
+            }
         }
 
         public void addNumber(long code) {

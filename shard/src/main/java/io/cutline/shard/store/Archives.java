@@ -1,9 +1,12 @@
 package io.cutline.shard.store;
 
+import com.google.common.collect.MapMaker;
 import io.cutline.core.cpu.Deferrable;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.Turns;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.Pins;
+import io.cutline.shard.part.ElementCount;
 import io.cutline.shard.part.NeededEntries;
 import io.cutline.shard.part.Segment;
 import java.io.Closeable;
@@ -24,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +64,8 @@ final class Archives implements Closeable {
     private final ShardFiles files;
     private final UUID index;
     private final Turns turns;
+    private final Supplier<Mapping> mapping;
+    private final Map<Archive, Long> elements = new MapMaker().weakKeys().makeMap();
     private final Pins pinsAtOpening;
     private final AtomicLong lastNumber;
     private final Set<Long> beingWritten = ConcurrentHashMap.newKeySet();
@@ -73,7 +79,9 @@ final class Archives implements Closeable {
     private volatile boolean closed;
 
     /** Checks the files that a commit lists. */
-    Archives(ShardFiles files, UUID index, String committed, Turns turns) throws IOException {
+    Archives(ShardFiles files, UUID index, String committed, Turns turns, Supplier<Mapping> mapping)
+            throws IOException {
+        this.mapping = mapping;
         this.files = files;
         this.index = index;
         this.turns = turns;
@@ -204,9 +212,11 @@ final class Archives implements Closeable {
         List<Archive> settled = kept.stream()
                 .filter(archive -> !segments.contains(archive.source()))
                 .toList();
-        List<MergePlan.Size> sizes = settled.stream()
-                .map(each -> new MergePlan.Size(each.rows(), each.rowsSeenAt(keeper), each.bufferBytes(), false))
-                .toList();
+        List<MergePlan.Size> sizes = new ArrayList<>();
+        for (Archive each : settled) {
+            sizes.add(new MergePlan.Size(
+                    each.rows(), each.rowsSeenAt(keeper), elementsOf(each), each.bufferBytes(), false));
+        }
         Optional<List<Archive>> due = MergePlan.choose(sizes, 0)
                 .map(run -> settled.subList(run.from(), run.to()))
                 .filter(run -> hasRoomToMerge(run, keeper));
@@ -214,6 +224,17 @@ final class Archives implements Closeable {
             merge(due.get(), keeper, pins);
         }
         return due.isPresent();
+    }
+
+    private long elementsOf(Archive archive) throws IOException {
+        Long known = ElementCount.nestedIn(mapping.get()).isEmpty() ? Long.valueOf(0) : elements.get(archive);
+        if (known == null) {
+            try (DirectoryReader reader = open(archive)) {
+                known = ElementCount.of(reader.leaves().getFirst().reader(), mapping.get());
+            }
+            elements.put(archive, known);
+        }
+        return known;
     }
 
     /** A segment's files are written, and then copied into one. */

@@ -11,6 +11,9 @@ final class MergePlan {
     /** Bounds the time that one merge or one column build takes. */
     private static final int MAX_ENTRIES = 2_000_000;
 
+    /** Likewise, for the rows of a nested table. */
+    private static final int MAX_ELEMENTS = 4_000_000;
+
     /** A merge reads all its segments side by side. This is enough for the fewest that are merged, with the widest documents. */
     static final long MAX_BUFFER_BYTES = 64 << 20;
 
@@ -27,9 +30,10 @@ final class MergePlan {
 
     /**
      * @param needed the entries that a merge would keep
+     * @param elements of its largest nested table
      * @param bufferBytes what it takes to read the segment
      */
-    record Size(int entries, int needed, int bufferBytes, boolean merging) {}
+    record Size(int entries, int needed, long elements, int bufferBytes, boolean merging) {}
 
     /** The segments from {@code from} up to {@code to}. */
     record Run(int from, int to) {}
@@ -62,11 +66,14 @@ final class MergePlan {
             }
             int to = from + 1;
             long newer = 0;
+            long elements = oldest.elements();
             long bufferBytes = oldest.bufferBytes();
             while (to < segments.size()
                     && !segments.get(to).merging()
                     && oldest.needed() + newer + segments.get(to).needed() <= MAX_ENTRIES
-                    && bufferBytes + segments.get(to).bufferBytes() <= MAX_BUFFER_BYTES) {
+                    && bufferBytes + segments.get(to).bufferBytes() <= MAX_BUFFER_BYTES
+                    && elements + segments.get(to).elements() <= MAX_ELEMENTS) {
+                elements += segments.get(to).elements();
                 bufferBytes += segments.get(to).bufferBytes();
                 newer += segments.get(to++).needed();
             }

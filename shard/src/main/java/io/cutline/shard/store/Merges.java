@@ -52,7 +52,8 @@ final class Merges extends FilterMergePolicy {
      * @param needed the entries to keep
      * @param archiver saves those of the others that pins see
      */
-    record Served(FixedBitSet needed, int bufferBytes, boolean isOlder, IOConsumer<CodecReader> archiver) {}
+    record Served(
+            FixedBitSet needed, long elements, int bufferBytes, boolean isOlder, IOConsumer<CodecReader> archiver) {}
 
     /** By name. */
     private volatile Map<String, Served> served = Map.of();
@@ -118,8 +119,9 @@ final class Merges extends FilterMergePolicy {
             int entries = segment.info.maxDoc();
             sizes.add(
                     busy
-                            ? new MergePlan.Size(entries, 0, 0, true)
-                            : new MergePlan.Size(entries, kept.needed().cardinality(), kept.bufferBytes(), false));
+                            ? new MergePlan.Size(entries, 0, 0, 0, true)
+                            : new MergePlan.Size(
+                                    entries, kept.needed().cardinality(), kept.elements(), kept.bufferBytes(), false));
         }
         MergeSpecification merges = new MergeSpecification();
         MergePlan.choose(sizes, garbagePercent, isLoading())

@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.cpu.Deferrable;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.Words;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.Shard;
@@ -89,7 +90,7 @@ final class SegmentWriter implements Closeable {
         String named = CommitData.namedHistoryIn(data);
         history = named.isEmpty() ? MappingHistory.decode(found.mappingHistory()) : olderHistory(named);
         openedAt = found.withMappingHistory(history.encode(found.progress().maxSeqNo()));
-        archives = new Archives(files, settings.index(), found.pins(), mergeTurns);
+        archives = new Archives(files, settings.index(), found.pins(), mergeTurns, this::mapping);
         writer = files.openWriter(config());
         // An older history can be slow to make up for, and Lucene keeps its megabytes until the next commit.
         if (!exists || !named.isEmpty()) {
@@ -100,6 +101,11 @@ final class SegmentWriter implements Closeable {
                 throw e;
             }
         }
+    }
+
+    private Mapping mapping() {
+        Mapping written = history.mapping();
+        return written.fields().isEmpty() ? settings.mapping() : written;
     }
 
     private MappingHistory olderHistory(String named) throws IOException {
@@ -256,6 +262,7 @@ final class SegmentWriter implements Closeable {
                     segment.name(),
                     new Merges.Served(
                             segment.needed(floor, expiredThroughMillis),
+                            segment.mostElements(mapping()),
                             segment.readBufferBytes(),
                             segment.isOlder(),
                             reader -> archives.keep(segment, reader, floor, pinned)));

@@ -157,7 +157,7 @@ class ShapeTest {
             if (value instanceof Long number) {
                 list.addNumber(number);
             } else {
-                list.addNull();
+                list.addNulls(1);
             }
         }
         return list.get();
