@@ -1,5 +1,8 @@
 package io.cutline.cluster.meta;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Multiset;
 import io.cutline.core.ErrorCode;
 import io.cutline.net.state.AliasChange;
 import io.cutline.net.state.AliasWrites;
@@ -9,6 +12,7 @@ import io.cutline.net.state.TableName;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** How commands change aliases. */
@@ -23,14 +27,29 @@ final class Aliases {
             next = next.withIndex(change.applyTo(next.requireIndex(change.index())));
             aliases.add(change.alias());
         }
-        for (String index : changes.stream().map(AliasChange::index).distinct().toList()) {
-            check(next, next.requireIndex(index));
+        Set<String> indices = changes.stream().map(AliasChange::index).collect(ImmutableSet.toImmutableSet());
+        Multiset<String> writers = writersOf(next);
+        for (String index : indices) {
+            check(next, next.requireIndex(index), writers);
         }
-        return next.equals(state) ? state : noteChanged(TableName.requireDistinct(next), aliases);
+        return next.equals(state) ? state : noteChanged(TableName.requireDistinct(next, indices), aliases);
+    }
+
+    /** Each alias, once for each index that says it takes its writes. */
+    private static Multiset<String> writersOf(ClusterState state) {
+        return state.indices().values().stream()
+                .flatMap(index -> index.aliases().entrySet().stream())
+                .filter(alias -> alias.getValue() == AliasWrites.ALWAYS)
+                .map(Map.Entry::getKey)
+                .collect(ImmutableMultiset.toImmutableMultiset());
     }
 
     /** {@code state} already holds {@code index}. */
     static void check(ClusterState state, IndexInfo index) {
+        check(state, index, writersOf(state));
+    }
+
+    private static void check(ClusterState state, IndexInfo index, Multiset<String> writers) {
         if (index.aliases().size() > IndexInfo.MAX_ALIASES) {
             throw ErrorCode.BAD_REQUEST.error("an index may have ", IndexInfo.MAX_ALIASES, " aliases");
         }
@@ -44,11 +63,7 @@ final class Aliases {
                 throw ErrorCode.BAD_INDEX_NAME.error(
                         "Invalid alias name [", alias, "], an alias must not have the name of an index");
             }
-            if (writes == AliasWrites.ALWAYS
-                    && state.named(alias).stream()
-                                    .filter(each -> each.aliases().get(alias) == AliasWrites.ALWAYS)
-                                    .count()
-                            > 1) {
+            if (writes == AliasWrites.ALWAYS && writers.count(alias) > 1) {
                 throw ErrorCode.BAD_REQUEST.error("alias [", alias, "] would have more than one write index");
             }
         });

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -109,7 +110,7 @@ public sealed interface Command {
             IndexRules.checkFields(index.mapping());
             IndexRules.checkRoom(next, index);
             Aliases.check(next, index);
-            TableName.requireDistinct(next);
+            TableName.requireDistinct(next, Set.of(index.name()));
             return Aliases.noteChanged(next, index.aliases().keySet());
         }
     }
@@ -170,7 +171,7 @@ public sealed interface Command {
             Mapping mapping = revisedPast(groupsRevision, old.mapping())
                     .with(new Mapping(fields, dynamic, meta, 0, 0, alwaysDynamic, templates));
             IndexRules.checkFields(mapping);
-            return TableName.requireDistinct(state.withIndex(old.withMapping(mapping)));
+            return TableName.requireDistinct(state.withIndex(old.withMapping(mapping)), Set.of(index));
         }
     }
 

@@ -7,6 +7,7 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.Replica;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,6 +17,7 @@ public final class MetadataReplica implements Replica {
     private final MetadataMachine machine;
     private final RaftReplica raft;
     private final DoubtfulGroups doubtfulGroups;
+    private final MetadataRoom room = new MetadataRoom(Runtime.getRuntime().maxMemory());
     private volatile boolean closed;
 
     MetadataReplica(GroupInfo group, MetadataMachine machine, RaftReplica raft) {
@@ -51,6 +53,23 @@ public final class MetadataReplica implements Replica {
 
     /** Fails only with UNAVAILABLE. */
     CompletableFuture<MetadataMachine.Outcome> submit(long term, MetadataMachine.Entry entry) {
+        if (!(entry instanceof MetadataMachine.Request request)) {
+            return log(term, entry);
+        }
+        Optional<MetadataMachine.Refused> refusal = room.admit(request.id(), request.command(), this::state);
+        if (refusal.isPresent()) {
+            return CompletableFuture.completedFuture(refusal.get());
+        }
+        try {
+            CompletableFuture<MetadataMachine.Outcome> logged = log(term, entry);
+            return logged.whenComplete((_, _) -> room.settle(request.id())).copy();
+        } catch (RuntimeException e) {
+            room.settle(request.id());
+            throw e;
+        }
+    }
+
+    private CompletableFuture<MetadataMachine.Outcome> log(long term, MetadataMachine.Entry entry) {
         return raft.submit(term, MetadataMachine.Entry.ENCODING.encode(entry)).handle((result, failure) -> {
             if (result instanceof MetadataMachine.Outcome outcome) {
                 return outcome;

@@ -1,5 +1,9 @@
 package io.cutline.core.wire;
 
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
 /** Writes and reads values of one type. Reading what was written gives an equal value. Thread-safe. */
 public interface Codec<T> {
     void write(WireOut out, T value);
@@ -26,6 +30,22 @@ public interface Codec<T> {
         WireOut out = new WireOut();
         write(out, value);
         return out.toBytes();
+    }
+
+    /** The same, with no second copy if the length is as expected. A {@link Measure}'s is, until the wire level rises. */
+    default byte[] encode(T value, int expectedBytes) {
+        var all = new ByteArrayOutputStream(expectedBytes) {
+            byte[] take() {
+                return count == buf.length ? buf : toByteArray();
+            }
+        };
+        stream(value, piece -> all.write(piece.array(), piece.arrayOffset(), piece.limit()));
+        return all.take();
+    }
+
+    /** Gives the bytes of {@link #encode} in pieces, and never holds them all. A piece is valid only during its call. */
+    default void stream(T value, Consumer<ByteBuffer> pieces) {
+        WireOut.stream(out -> write(out, value), pieces);
     }
 
     default T decode(byte[] bytes) {

@@ -14,7 +14,12 @@ public final class WireIn {
     private int depth;
 
     public WireIn(byte[] bytes) {
+        this(bytes, 0);
+    }
+
+    public WireIn(byte[] bytes, int from) {
         this.bytes = bytes;
+        position = from;
     }
 
     public boolean readBoolean() {

@@ -3,13 +3,19 @@ package io.cutline.core.wire;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** A growing buffer of encoded values, which {@link WireIn} reads back. Integers take fewer bytes when small. */
 public final class WireOut {
+    private static final int PIECE_BYTES = 64 << 10;
+
     private byte[] bytes = new byte[256];
     private int size;
     private final LongConsumer beforeGrowing;
+
+    /** Null if all that is written is kept. */
+    private Consumer<ByteBuffer> drain;
 
     public WireOut() {
         this(_ -> {});
@@ -18,6 +24,14 @@ public final class WireOut {
     /** @param beforeGrowing is told each new capacity, and may throw */
     public WireOut(LongConsumer beforeGrowing) {
         this.beforeGrowing = beforeGrowing;
+    }
+
+    /** As {@link Codec#stream}. */
+    static void stream(Consumer<WireOut> writing, Consumer<ByteBuffer> pieces) {
+        WireOut out = new WireOut();
+        out.drain = pieces;
+        writing.accept(out);
+        pieces.accept(out.view());
     }
 
     public void writeBoolean(boolean value) {
@@ -81,7 +95,18 @@ public final class WireOut {
     /** Writing does this by itself. */
     public void makeRoom(int more) {
         if (bytes.length - size < more) {
-            int capacity = Math.max(Math.addExact(size, more), bytes.length * 2);
+            drainOrGrow(more);
+        }
+    }
+
+    private void drainOrGrow(int more) {
+        if (drain != null && bytes.length >= PIECE_BYTES) {
+            drain.accept(view());
+            size = 0;
+        }
+        if (bytes.length - size < more) {
+            // The few bytes that follow a large value must not double the buffer.
+            int capacity = Math.max(Math.addExact(size, more + more / 1024), bytes.length * 2);
             beforeGrowing.accept(capacity);
             bytes = Arrays.copyOf(bytes, capacity);
         }

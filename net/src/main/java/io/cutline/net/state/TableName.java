@@ -6,7 +6,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /**
  * What the name of a table stands for.
@@ -34,31 +34,18 @@ public record TableName(String index, List<String> nesting) {
         return new TableName(name, List.of());
     }
 
-    /** Gives back a state in which no nested table and no view has the name of another table. */
-    public static ClusterState requireDistinct(ClusterState state) {
+    /**
+     * Gives back a state in which no nested table and no view has the name of another table.
+     *
+     * @param changed the indices that may have gained names since that last held
+     */
+    public static ClusterState requireDistinct(ClusterState state, Set<String> changed) {
         for (String view : state.views().keySet()) {
             if (!SavedViews.indicesNamed(state, view).isEmpty()) {
                 throw ErrorCode.BAD_INDEX_NAME.error("Invalid name [", view, "], already exists as view");
             }
         }
-        for (IndexInfo index : state.indices().values()) {
-            for (Table table : index.mapping().nestedTables()) {
-                Stream.concat(Stream.of(index.name()), index.aliases().keySet().stream())
-                        .forEach(owner -> {
-                            String name = Table.nameOf(owner, table.nesting());
-                            if (!resolve(name, state).index.equals(owner)) {
-                                throw ErrorCode.BAD_REQUEST.error(
-                                        "[",
-                                        name,
-                                        "] would name both the nested field [",
-                                        table.nesting().getLast(),
-                                        "] of [",
-                                        owner,
-                                        "] and another table");
-                            }
-                        });
-            }
-        }
+        new NestedNames(state, changed).requireDistinct();
         return state;
     }
 }
