@@ -1,12 +1,13 @@
 package io.cutline.snapshot;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.Cut;
+import io.cutline.cut.CutCatalog;
 import io.cutline.cut.CutLease;
-import io.cutline.cut.Cuts;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.Repository;
@@ -84,17 +85,18 @@ public final class Making {
         }
     }
 
-    /** One that holds every write acknowledged so far, between two states that agree on the indices and their aliases. */
+    /** One that holds every write acknowledged so far. */
     private Moment takeCut() {
         for (int attempt = 0; attempt < ATTEMPTS_AT_A_CUT; attempt++) {
             List<IndexInfo> before = chosenIn(parts.currentState());
-            CutLease lease = parts.cuts()
-                    .acquire(new Cuts.Wanted(before, 0, true, Duration.ZERO))
-                    .join();
+            CutLease lease = parts.cuts().acquire(CutCatalog.toCopy(before)).join();
             try {
                 ClusterState state = parts.currentState();
                 List<IndexInfo> after = chosenIn(state);
-                if (identitiesOf(before).equals(identitiesOf(after))) {
+                if (Lists.transform(after, IndexInfo::uuid).equals(Lists.transform(before, IndexInfo::uuid))
+                        && after.stream()
+                                .allMatch(index ->
+                                        lease.cut().covers(index) && CutCatalog.hasAliasesOf(lease.cut(), index))) {
                     return new Moment(lease, state, after);
                 }
             } catch (RuntimeException e) {
@@ -104,12 +106,6 @@ public final class Making {
             lease.close();
         }
         throw ErrorCode.UNAVAILABLE.error("the indices or their aliases change too fast for a snapshot");
-    }
-
-    private static List<?> identitiesOf(List<IndexInfo> indices) {
-        return indices.stream()
-                .map(index -> List.of(index.uuid(), index.epoch(), index.aliases(), index.aliasedIn()))
-                .toList();
     }
 
     /** One that has yet to open has taken no write. It is refused if it is named, and otherwise left out. */
@@ -178,7 +174,8 @@ public final class Making {
                 request.withGlobalState() ? moment.state().templates() : List.of(),
                 SavedViews.over(
                         moment.state(),
-                        moment.indices().stream().map(IndexInfo::name).toList()));
+                        moment.indices().stream().map(IndexInfo::name).toList(),
+                        true));
         Piece defined = archive.putRecord(Definitions.class, snapshot.id(), definitions);
         return new Ended(System.currentTimeMillis(), Optional.empty(), tally(), pieces, Optional.of(defined));
     }

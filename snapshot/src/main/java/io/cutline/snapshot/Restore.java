@@ -83,13 +83,15 @@ public final class Restore {
         archive.requireWhole(sources.values().stream().map(Source::manifest).toList());
         Definitions definitions =
                 archive.getRecord(Definitions.class, ended.definitions().orElseThrow());
+        boolean isWhole = sources.keySet().equals(held.keySet());
         parts.node()
                 .admin()
-                .submitPlanned(state -> plan(state, sources, definitions))
+                .submitPlanned(state -> plan(state, sources, definitions, isWhole))
                 .join();
     }
 
-    private Command plan(ClusterState before, Map<String, Source> sources, Definitions definitions) {
+    /** @param isWhole whether every index of the snapshot comes back, under its own name */
+    private Command plan(ClusterState before, Map<String, Source> sources, Definitions definitions, boolean isWhole) {
         Plan plan = new Plan(before);
         sources.forEach((name, source) -> {
             IndexSettings settings = request.settings().apply(source.manifest().settings());
@@ -109,7 +111,7 @@ public final class Restore {
             IndexRules.checkRoomForGroups(without, index);
             indices.add(index);
         });
-        offerViews(plan, definitions.views());
+        offerViews(plan, definitions.views(), isWhole);
         if (request.withGlobalState()) {
             definitions
                     .templates()
@@ -118,11 +120,14 @@ public final class Restore {
         return new Command.Together(plan.steps);
     }
 
-    /** A view names its tables, so it comes back only with an index or an alias that has kept its name. */
-    private void offerViews(Plan plan, List<SavedView> saved) {
+    /**
+     * A view names its tables, so it comes back only with an index or an alias that has kept its name. One that has none comes with the whole
+     * snapshot, or with its global state.
+     */
+    private void offerViews(Plan plan, List<SavedView> saved, boolean isWhole) {
         ClusterState withAll = plan.state.withViews(Maps.uniqueIndex(saved, SavedView::name));
-        for (SavedView view :
-                SavedViews.over(withAll, indices.stream().map(IndexInfo::name).toList())) {
+        List<String> names = indices.stream().map(IndexInfo::name).toList();
+        for (SavedView view : SavedViews.over(withAll, names, isWhole || request.withGlobalState())) {
             if (view.innerViews().anyMatch(leftAlone::contains)) {
                 leftAlone.add(view.name());
             } else if (!view.equals(plan.state.views().get(view.name()))) {

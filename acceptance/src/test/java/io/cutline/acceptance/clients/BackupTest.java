@@ -333,11 +333,11 @@ class BackupTest {
         Files.write(documents, Arrays.copyOf(whole, whole.length - 1));
         assertThat(run(fresh, "restore").output()).contains("fragile.0.ndjson.gz is damaged");
         Files.write(documents, whole);
-        forgeManifest("\"format\" : 3", "\"format\" : 4");
-        assertThat(run(fresh, "restore").output()).contains("the backup has format 4");
+        forgeManifest("\"format\" : 4", "\"format\" : 5");
+        assertThat(run(fresh, "restore").output()).contains("the backup has format 5");
         assertThat(fresh.rest(0).get("/fragile").status()).isEqualTo(404);
 
-        forgeManifest("\"format\" : 4", "\"format\" : 3");
+        forgeManifest("\"format\" : 5", "\"format\" : 4");
         forgeManifest("\"hashSum\" : -?\\d+", "\"hashSum\" : 7");
         Program restore = run(fresh, "restore");
         assertThat(restore.output()).contains("fragile differs from the backup");

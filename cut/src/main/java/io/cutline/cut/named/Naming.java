@@ -2,6 +2,7 @@ package io.cutline.cut.named;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.Cut;
+import io.cutline.cut.CutCatalog;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.net.state.ClusterState;
@@ -60,8 +61,7 @@ final class Naming {
     }
 
     CompletableFuture<NamedCut> ofThePresent() {
-        long aliasedIn = indices.stream().mapToLong(IndexInfo::aliasedIn).max().orElse(0);
-        var latest = new Cuts.Wanted(indices, 0, true, Duration.ZERO, aliasedIn);
+        Cuts.Wanted latest = CutCatalog.toCopy(indices);
         return listWhile(() ->
                 steps.log(indices, begun.pin(), Step.HOLD).thenCompose(_ -> holding(cuts.acquire(latest), this::fix)));
     }
@@ -149,7 +149,7 @@ final class Naming {
     }
 
     private static NamedCut.Covered covered(IndexInfo index, Cut cut, Set<String> aliasesOfOthers) {
-        if (index.aliasedIn() > cut.metadataVersion()) {
+        if (!CutCatalog.hasAliasesOf(cut, index)) {
             throw ErrorCode.CUT_DOES_NOT_COVER.error(
                     "an alias of index [", index.name(), "] has changed since cut ", cut.id());
         }

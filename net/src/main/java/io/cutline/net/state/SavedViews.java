@@ -3,6 +3,7 @@ package io.cutline.net.state;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.cutline.core.CutlineException;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,16 +107,26 @@ public final class SavedViews {
         return ImmutableSet.copyOf(Traverser.<String>forGraph(readers::get).breadthFirst(direct));
     }
 
-    /** The views that belong with these indices: those that read any, and the views that those need. Each comes after all that it reads. */
-    public static List<SavedView> over(ClusterState state, Collection<String> indices) {
-        return innermostFirst(
+    /**
+     * The views that belong with these indices: those that read any, and the views that those need. Each comes after all that it reads.
+     *
+     * @param andUnattached whether to take those that read no index at all too
+     */
+    public static List<SavedView> over(ClusterState state, Collection<String> indices, boolean andUnattached) {
+        Set<String> chosen = new LinkedHashSet<>(readingIndices(state, indices::contains));
+        if (andUnattached) {
+            chosen.addAll(Sets.difference(state.views().keySet(), readingIndices(state, _ -> true)));
+        }
+        return innermostFirst(state, chosen);
+    }
+
+    private static Set<String> readingIndices(ClusterState state, Predicate<String> wanted) {
+        return reading(
                 state,
-                reading(
-                        state,
-                        source -> !source.isView()
-                                && indicesNamed(state, source.name()).stream()
-                                        .map(IndexInfo::name)
-                                        .anyMatch(indices::contains)));
+                source -> !source.isView()
+                        && indicesNamed(state, source.name()).stream()
+                                .map(IndexInfo::name)
+                                .anyMatch(wanted));
     }
 
     /** These views and all that they read, each after those that it needs. */

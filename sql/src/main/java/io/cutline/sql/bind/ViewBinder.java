@@ -137,16 +137,13 @@ final class ViewBinder {
         if (isInside()) {
             shown = Lists.map(
                     open.peek().source(table).orElseThrow().columns(),
-                    then -> asItWas(then, byName.get(then.name()), table));
+                    then -> asItWas(
+                            then, byName.get(then.name()), table, open.peek().name()));
         } else {
-            List<String> names = defining.get().limits().getOrDefault(table, List.copyOf(byName.keySet()));
-            shown = Lists.map(
-                    names,
-                    name -> Optional.ofNullable(byName.get(name))
-                            .orElseThrow(() -> new SqlException(
-                                    ErrorCode.UNDEFINED_COLUMN,
-                                    "column \"%s\" of \"%s\" does not exist".formatted(name, table),
-                                    at)));
+            List<Statement.SeenColumn> listed = defining.get().limits().get(table);
+            shown = listed == null
+                    ? all
+                    : Lists.map(listed, column -> asListed(column, byName.get(column.name()), table, at));
             List<Attribute> columns = Lists.map(
                     shown, field -> new Attribute(field.name(), field.value().type()));
             sources.put(table, new Source(table, state.views().containsKey(table), columns));
@@ -154,14 +151,30 @@ final class ViewBinder {
         return Lists.concat(shown, Lists.filter(fields, Field::hidden));
     }
 
+    private Field asListed(Statement.SeenColumn column, Field now, String table, int at) {
+        if (column.type().isPresent()) {
+            return asItWas(
+                    new Attribute(column.name(), column.type().get()),
+                    now,
+                    table,
+                    defining.orElseThrow().alias().table());
+        } else if (now == null) {
+            throw new SqlException(
+                    ErrorCode.UNDEFINED_COLUMN,
+                    "column \"%s\" of \"%s\" does not exist".formatted(column.name(), table),
+                    at);
+        }
+        return now;
+    }
+
     /** The table's name may have passed to another index. A column that this lacks fails only a query that reads it. */
-    private Field asItWas(Attribute then, Field now, String table) {
+    private static Field asItWas(Attribute then, Field now, String table, String view) {
         if (now != null && now.value().type() == then.type()) {
             return now;
         }
         CutlineException failure = (now == null ? ErrorCode.UNDEFINED_COLUMN : ErrorCode.DATATYPE_MISMATCH)
                 .error("view \"%s\" needs a column \"%s\" of type %s in \"%s\": map that, or define the view again"
-                        .formatted(open.peek().name(), then.name(), then.type().sqlName(), table));
+                        .formatted(view, then.name(), then.type().sqlName(), table));
         return new Field(then.name(), Exprs.raising(failure, then.type()), ObjectType.NONE);
     }
 }

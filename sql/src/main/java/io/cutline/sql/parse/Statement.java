@@ -1,5 +1,6 @@
 package io.cutline.sql.parse;
 
+import io.cutline.core.data.Type;
 import io.cutline.net.state.AccessChange;
 import io.cutline.sql.CopyFormat;
 import java.util.List;
@@ -49,8 +50,11 @@ public sealed interface Statement {
             Query query,
             String sql,
             Optional<String> zone,
-            Map<String, List<String>> limits)
+            Map<String, List<SeenColumn>> limits)
             implements Command {}
+
+    /** @param type if given, the view sees the column with that, whether or not its table has such a one now */
+    record SeenColumn(String name, Optional<Type> type) {}
 
     record DropView(List<String> names, boolean ifExists, boolean cascade) implements Command {}
 

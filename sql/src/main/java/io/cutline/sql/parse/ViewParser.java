@@ -1,6 +1,7 @@
 package io.cutline.sql.parse;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,13 +10,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** Parses CREATE VIEW and DROP VIEW. */
 final class ViewParser {
     private static final int LONGEST_NAME = 255;
 
     private final Tokens tokens;
-    private final Map<String, List<String>> limits = new HashMap<>();
+    private final Map<String, List<Statement.SeenColumn>> limits = new HashMap<>();
     private Optional<String> zone = Optional.empty();
 
     ViewParser(Tokens tokens) {
@@ -77,7 +79,7 @@ final class ViewParser {
         if (tokens.accept("table")) {
             limits.put(
                     tokens.name(),
-                    tokens.inParentheses(() -> tokens.sees(")") ? List.of() : tokens.list(tokens::name)));
+                    tokens.inParentheses(() -> tokens.sees(")") ? List.of() : tokens.list(this::seenColumn)));
         } else if (tokens.accept("time_zone", "=")) {
             zone = Optional.of(tokens.take(Token.Kind.STRING, "a string").text());
         } else {
@@ -88,6 +90,19 @@ final class ViewParser {
                 throw SqlException.unsupported("the view option " + option + " = " + value, at);
             }
         }
+    }
+
+    private Statement.SeenColumn seenColumn() {
+        String name = tokens.name();
+        if (!tokens.accept("as")) {
+            return new Statement.SeenColumn(name, Optional.empty());
+        }
+        Token given = tokens.take(Token.Kind.STRING, "a type's name as a string");
+        Type type = Stream.of(Type.values())
+                .filter(each -> each.sqlName().equals(given.text()))
+                .findFirst()
+                .orElseThrow(() -> SqlException.unsupported("the type " + given.text(), given.at()));
+        return new Statement.SeenColumn(name, Optional.of(type));
     }
 
     private String name() {

@@ -3,12 +3,14 @@ package io.cutline.sql.session;
 import com.google.common.collect.Streams;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.SqlArray;
+import io.cutline.core.data.Table;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.SavedView;
 import io.cutline.net.state.SavedViews;
+import io.cutline.net.state.TableName;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Token;
 import java.util.List;
@@ -37,7 +39,7 @@ final class ViewTables {
                                         i + 1,
                                         array(indicesOf(view, state)),
                                         array(view.innerViews()),
-                                        statementFor(view)))
+                                        statementFor(view, state)))
                         .toList());
     }
 
@@ -55,15 +57,31 @@ final class ViewTables {
                 .distinct();
     }
 
-    /** It makes the same view in any session, and over tables that have since gained columns. */
-    private static String statementFor(SavedView view) {
+    /** It makes the same view in any session, and over tables that have since gained or lost columns. */
+    private static String statementFor(SavedView view, ClusterState state) {
         StringJoiner options = new StringJoiner(", ").add("time_zone = " + Token.quotedString(view.zone()));
         for (SavedView.Source source : view.sources()) {
+            Set<SavedView.Attribute> present = presentColumnsOf(source, state);
             options.add(source.columns().stream()
-                    .map(column -> Token.quotedName(column.name()))
+                    .map(column -> Token.quotedName(column.name())
+                            + (present.contains(column)
+                                    ? ""
+                                    : " AS " + Token.quotedString(column.type().sqlName())))
                     .collect(Collectors.joining(", ", "TABLE " + Token.quotedName(source.name()) + " (", ")")));
         }
         return "CREATE VIEW %s WITH (%s) AS %s".formatted(Token.quotedName(view.name()), options, view.sql());
+    }
+
+    /** The name of an index or an alias may have passed to another index. Any other table keeps its columns. */
+    private static Set<SavedView.Attribute> presentColumnsOf(SavedView.Source source, ClusterState state) {
+        TableName table = TableName.resolve(source.name(), state);
+        List<IndexInfo> indices = state.named(table.index());
+        return indices.isEmpty()
+                ? Set.copyOf(source.columns())
+                : new Table(indices.getFirst().mapping(), table.nesting())
+                        .fields().stream()
+                                .map(field -> new SavedView.Attribute(field.nameInTable(), field.sqlType()))
+                                .collect(Collectors.toSet());
     }
 
     private static SqlArray array(Stream<String> names) {

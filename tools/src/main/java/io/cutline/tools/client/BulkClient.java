@@ -41,13 +41,22 @@ public final class BulkClient {
 
     /** @param writes how many actions the NDJSON holds */
     public Reply send(String body, int writes) {
-        return send(body, writes, response -> outcomes(response, writes));
+        return send(rest -> rest.bulk(body), writes, response -> outcomes(response, writes));
+    }
+
+    /** Sends one document by itself. A bulk cannot carry a source that has line breaks. */
+    public Reply put(String path, String source) {
+        return send(
+                rest -> rest.put(path, source),
+                1,
+                response -> List.of(
+                        response.ok() ? applied(response.json()) : failure(response.status(), response.body())));
     }
 
     /** As {@link #send}, but gives no outcomes if none failed. Reading them costs about as much as making the bulk. */
     public List<Outcome> outcomesIfAnyFailed(String body, int writes) {
         return send(
-                        body,
+                        rest -> rest.bulk(body),
                         writes,
                         response -> response.ok()
                                         && NO_ERRORS.matcher(response.body()).lookingAt()
@@ -56,15 +65,17 @@ public final class BulkClient {
                 .outcomes();
     }
 
-    private Reply send(String body, int writes, Function<RestClient.Response, List<Outcome>> reader) {
+    private Reply send(
+            Function<RestClient, RestClient.Response> request,
+            int writes,
+            Function<RestClient.Response, List<Outcome>> reader) {
         int client = turn.getAndIncrement() & Integer.MAX_VALUE;
         for (int attempt = 1; ; attempt++) {
             int node = router.choose(client);
             try {
                 return new Reply(
                         node,
-                        reader.apply(
-                                router.node(node).rest().withTimeout(timeout).bulk(body)));
+                        reader.apply(request.apply(router.node(node).rest().withTimeout(timeout))));
             } catch (UncheckedIOException e) {
                 router.suspect(node);
                 // Only a bulk that never left may go to another node.
@@ -92,12 +103,16 @@ public final class BulkClient {
     private static Outcome outcome(JsonNode item) {
         int status = item.required("status").asInt();
         if (status / 100 == 2) {
-            return new Outcome.Applied(
-                    item.required("_shard").asInt(), item.required("_seq_no").asLong());
+            return applied(item);
         }
         return item.path("result").asText().equals("not_found")
                 ? new Outcome.Absent()
                 : failure(status, item.path("error").toString());
+    }
+
+    private static Outcome applied(JsonNode result) {
+        return new Outcome.Applied(
+                result.required("_shard").asInt(), result.required("_seq_no").asLong());
     }
 
     private static Outcome failure(int status, String body) {

@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -72,6 +73,20 @@ public final class RestClient {
                 throw new Failure(this);
             }
             return json();
+        }
+
+        /** Why the request was wrong or not allowed. Empty for a success, and any other failure is thrown. */
+        public Optional<String> refusal() {
+            if (status == 400 || status == 403 || status == 404) {
+                return Optional.of(json().at("/error/reason").asText());
+            }
+            require();
+            return Optional.empty();
+        }
+
+        /** As {@link #require}, with every digit of its numbers. */
+        public JsonNode requireExactly() {
+            return ok() ? Json.parseExactly(body) : require();
         }
     }
 

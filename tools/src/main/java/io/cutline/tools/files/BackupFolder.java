@@ -17,7 +17,7 @@ import java.util.zip.GZIPInputStream;
 
 /**
  * A finished backup: {@code manifest.json}, a gzipped {@code _bulk} body for each index and width, each index's {@link Tombstones}, and the checksums of
- * them all, as {@code sha256sum} writes them.
+ * them all, as {@code sha256sum} writes them. A source that has line breaks is written as a JSON string.
  */
 record BackupFolder(Path dir) {
     static final String MANIFEST = "manifest.json";
@@ -52,13 +52,14 @@ record BackupFolder(Path dir) {
         }
         Set<String> checksums = Set.copyOf(Files.readAllLines(dir.resolve(CHECKSUMS)));
         requireIntact(MANIFEST, checksums);
-        JsonNode json = Json.parse(Files.readString(dir.resolve(MANIFEST)));
+        String text = Files.readString(dir.resolve(MANIFEST));
+        JsonNode json = Json.parse(text);
         int format = json.path("format").asInt();
         if (format < 1 || format > Manifest.FORMAT) {
             throw new IOException("the backup has format %s, and this version reads formats 1 to %d"
                     .formatted(json.path("format"), Manifest.FORMAT));
         }
-        Manifest manifest = Json.MAPPER.treeToValue(json, Manifest.class);
+        Manifest manifest = Json.EXACT.readValue(text, Manifest.class);
         for (Manifest.Index index : manifest.indices()) {
             for (int width : index.widths()) {
                 requireIntact(fileName(index.name(), width), checksums);
@@ -111,7 +112,8 @@ record BackupFolder(Path dir) {
             OptionalLong version = create.has("version")
                     ? OptionalLong.of(create.get("version").asLong())
                     : OptionalLong.empty();
-            String source = reader.readLine();
+            String line = reader.readLine();
+            String source = line.startsWith("\"") ? Json.parse(line).asText() : line;
             sink.accept(new CutReader.Document(index, width, id, source, version));
             return Optional.of(new Row.Document(++count, id, source, version));
         }

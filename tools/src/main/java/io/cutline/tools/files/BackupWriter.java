@@ -44,10 +44,12 @@ final class BackupWriter implements Closeable {
 
     void add(CutReader.Document document) throws IOException {
         widths.computeIfAbsent(document.index(), _ -> new TreeSet<>()).add(document.width());
+        String source = document.source();
         file(BackupFolder.fileName(document.index(), document.width()))
                 .write("{\"create\":{\"_id\":" + Json.write(document.id())
                         + ",\"version_type\":\"external\",\"version\":"
-                        + document.version().orElseThrow() + "}}\n" + document.source() + "\n");
+                        + document.version().orElseThrow() + "}}\n"
+                        + (Importer.hasLineBreak(source) ? Json.write(source) : source) + "\n");
     }
 
     void add(String index, Tombstones.Entry tombstone) throws IOException {

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -42,7 +43,6 @@ final class CutReader implements AutoCloseable {
     /**
      * @param width how many of the index's fields, from the first, the document fits. It was written before the next was
      *     mapped, and would be refused now
-     * @param source with spaces for line breaks, which JSON allows only between tokens
      * @param version none in a backup of format 1
      */
     record Document(String index, int width, String id, String source, OptionalLong version) {}
@@ -79,12 +79,13 @@ final class CutReader implements AutoCloseable {
     }
 
     /** In the order in which they were mapped, which a mapping's nested JSON does not keep. */
-    List<String> columns(String index) throws SQLException {
-        try (Statement statement = connection.createStatement();
-                ResultSet none = statement.executeQuery("SELECT _id, * FROM public." + quote(index) + " LIMIT 0")) {
+    List<String> columns(String table) throws SQLException {
+        // It is only described, and so takes no cut.
+        try (PreparedStatement statement = connection.prepareStatement("SELECT _id, * FROM public." + quote(table))) {
+            ResultSetMetaData columns = statement.getMetaData();
             List<String> names = new ArrayList<>();
-            for (int i = 2; i <= none.getMetaData().getColumnCount(); i++) {
-                names.add(none.getMetaData().getColumnLabel(i));
+            for (int i = 2; i <= columns.getColumnCount(); i++) {
+                names.add(columns.getColumnLabel(i));
             }
             return names;
         }
@@ -103,7 +104,7 @@ final class CutReader implements AutoCloseable {
         CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
         for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
             String[] row = new String(line, 0, line.length - 1, StandardCharsets.UTF_8).split("\t");
-            String source = unescape(row[4]).replace('\n', ' ').replace('\r', ' ');
+            String source = unescape(row[4]);
             String index = indices.get(Integer.parseInt(row[0]));
             int width = width(columnsByIndex.get(index), row[1], source);
             var document =

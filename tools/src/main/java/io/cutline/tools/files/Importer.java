@@ -13,12 +13,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /**
  * Sends rows to an index, several bulks at a time. Each row has a fixed id and is sent as a {@code create} or with its version, so a row
@@ -26,6 +29,7 @@ import java.util.function.LongConsumer;
  */
 final class Importer {
     private static final int SENDERS = 4;
+    private static final int SINGLE_WRITES_AT_ONCE = 16;
     private static final int BULK_ROWS = 5_000;
     private static final int BULK_CHARACTERS = 2 << 20;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -132,14 +136,12 @@ final class Importer {
         Set<Row.Document> inDoubt = new HashSet<>();
         List<Row.Document> pending = bulk;
         for (long pause = FIRST_PAUSE.toNanos(); ; pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
-            BulkClient.Reply reply = bulks.send(body(pending), pending.size());
             List<Row.Document> again = new ArrayList<>();
-            for (int i = 0; i < pending.size(); i++) {
-                Outcome outcome = reply.outcomes().get(i);
-                if (!settle(pending.get(i), outcome, reply.node(), inDoubt)) {
-                    again.add(pending.get(i));
+            for (Attempt attempt : attempt(pending)) {
+                if (!settle(attempt.row(), attempt.outcome(), attempt.node(), inDoubt)) {
+                    again.add(attempt.row());
                     if (System.nanoTime() - deadline > 0) {
-                        throw stopped(pending.get(i), outcome.toString());
+                        throw stopped(attempt.row(), attempt.outcome().toString());
                     }
                 }
             }
@@ -149,6 +151,43 @@ final class Importer {
             pending = again;
             LockSupport.parkNanos(pause);
         }
+    }
+
+    private record Attempt(Row.Document row, Outcome outcome, int node) {}
+
+    /** Sends each row once. */
+    private List<Attempt> attempt(List<Row.Document> rows) {
+        Map<Boolean, List<Row.Document>> alone =
+                rows.stream().collect(Collectors.partitioningBy(row -> hasLineBreak(row.source())));
+        List<Attempt> attempts = new ArrayList<>(alone.get(true).stream()
+                .gather(Gatherers.mapConcurrent(SINGLE_WRITES_AT_ONCE, this::attemptAlone))
+                .toList());
+        List<Row.Document> together = alone.get(false);
+        if (!together.isEmpty()) {
+            BulkClient.Reply reply = bulks.send(body(together), together.size());
+            for (int i = 0; i < together.size(); i++) {
+                attempts.add(new Attempt(together.get(i), reply.outcomes().get(i), reply.node()));
+            }
+        }
+        return attempts;
+    }
+
+    static boolean hasLineBreak(String source) {
+        return source.indexOf('\n') >= 0 || source.indexOf('\r') >= 0;
+    }
+
+    private Attempt attemptAlone(Row.Document row) {
+        String path =
+                "/" + RemoteIndex.escape(index) + (replaces() ? "/_doc/" : "/_create/") + RemoteIndex.escape(row.id());
+        String version = row.version().isPresent()
+                ? "?version_type=external&version=" + row.version().getAsLong()
+                : "";
+        BulkClient.Reply reply = bulks.put(path + version, row.source());
+        return new Attempt(row, reply.outcomes().getFirst(), reply.node());
+    }
+
+    private boolean replaces() {
+        return onClash == OnClash.REPLACE || onClash == OnClash.REPLACE_OLDER;
     }
 
     /** False if the row has to be sent again. */
@@ -200,7 +239,7 @@ final class Importer {
     }
 
     private String body(List<Row.Document> rows) {
-        String verb = onClash == OnClash.REPLACE || onClash == OnClash.REPLACE_OLDER ? "index" : "create";
+        String verb = replaces() ? "index" : "create";
         String target = "\":{\"_index\":" + Json.write(index) + ",\"_id\":";
         StringBuilder body = new StringBuilder();
         for (Row.Document row : rows) {

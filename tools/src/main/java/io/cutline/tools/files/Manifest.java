@@ -18,10 +18,11 @@ record Manifest(
         List<Index> indices,
         List<Templates.Template> templates,
         List<Views.View> views) {
-    static final int FORMAT = 3;
+    static final int FORMAT = 4;
 
     /**
      * @param fields types by name, in the order of the columns
+     * @param nestedFields each nested field, followed by the columns of its table. Null before format 4
      * @param mappings as the index gave them. Null in format 1, as are the aliases
      * @param widths those for which it has a file of documents, rising
      */
@@ -29,6 +30,7 @@ record Manifest(
             String name,
             JsonNode settings,
             Map<String, String> fields,
+            List<String> nestedFields,
             JsonNode mappings,
             JsonNode aliases,
             List<Integer> widths,

@@ -32,7 +32,7 @@ record RemoteIndex(RestClient rest, String name) {
         if (response.status() == NOT_FOUND) {
             return Optional.empty();
         }
-        JsonNode index = response.require().elements().next();
+        JsonNode index = response.requireExactly().elements().next();
         Map<String, String> types = new LinkedHashMap<>();
         fieldsOf(index.path("mappings")).forEach((field, definition) -> {
             types.put(field, definition.path("type").asText());

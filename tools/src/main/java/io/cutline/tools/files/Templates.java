@@ -34,7 +34,7 @@ final class Templates {
         RestClient.Response response = rest.get("/" + endpoint);
         return response.status() == BAD_REQUEST || response.status() == NOT_FOUND
                 ? Json.MAPPER.createObjectNode()
-                : response.require();
+                : response.requireExactly();
     }
 
     /** One whose name or patterns another has since taken is left to that. */

@@ -75,7 +75,7 @@ final class Views {
             Optional<String> obstacle = existing.contains(view.statement())
                     ? Optional.empty()
                     : restored.containsAll(view.views())
-                            ? create(rest, view)
+                            ? rest.sql(view.statement()).refusal()
                             : Optional.of("it reads a view that was not");
             if (obstacle.isEmpty()) {
                 restored.add(view.name());
@@ -84,15 +84,5 @@ final class Views {
                     "The view %s %s%n",
                     view.name(), obstacle.map(why -> "was not restored: " + why).orElse("is as in the backup"));
         }
-    }
-
-    /** Gives the reason for a refusal. */
-    private static Optional<String> create(RestClient rest, View view) {
-        RestClient.Response response = rest.sql(view.statement());
-        if (Set.of(400, 403, NOT_FOUND).contains(response.status())) {
-            return Optional.of(response.json().at("/error/reason").asText());
-        }
-        response.require();
-        return Optional.empty();
     }
 }

@@ -1,0 +1,223 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.RestClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whatever a cluster answers, it answers the same once it has been emptied, and restored from a backup or a snapshot. */
+class WholeCopiesTest {
+    @TempDir
+    static Path root;
+
+    private static LocalCluster cluster;
+    private static RestClient rest;
+
+    @TempDir
+    Path dir;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.ofNodes(1)
+                .heap("768m")
+                .property("cutline.snapshot_root", root.toString())
+                .start();
+        rest = cluster.rest(0);
+        send("PUT /_snapshot/r", "{'type': 'fs', 'settings': {'location': 'r'}}");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void empty() {
+        column("SELECT view_name FROM cutline.views ORDER BY number DESC").forEach(view -> sql("DROP VIEW " + view));
+        indices().forEach(index -> rest.delete("/" + index).require());
+    }
+
+    @Test
+    void randomMappingsDocumentsAndViews() throws IOException {
+        int first = Integer.getInteger("cutline.seed", 0);
+        for (int seed = first; seed < first + Integer.getInteger("cutline.seeds", 3); seed++) {
+            new RandomIndex(rest, "seed" + seed, seed).make();
+        }
+        assertBothCopiesAreWhole();
+        assertThat(column("SELECT _id FROM seed" + first)).isNotEmpty();
+    }
+
+    @Test
+    void aViewOfConstantsAndOneWhoseAliasHasMoved() throws IOException {
+        send("PUT /first", "{'aliases': {'orders': {}}, 'mappings': {'dynamic': true}}");
+        send("PUT /first/_doc/1", "{'amount': 1, 'gone': 1, 'changed': '2024-01-01'}");
+        sql("CREATE VIEW amounts AS SELECT amount FROM orders");
+        sql("CREATE VIEW rates AS SELECT 1.1 AS rate");
+        send("DELETE /first", "");
+        send("PUT /second", "{'aliases': {'orders': {}}, 'mappings': {'dynamic': true}}");
+        send("PUT /second/_doc/1", "{'changed': true, 'amount': 7}");
+
+        assertBothCopiesAreWhole();
+    }
+
+    @Test
+    void aDocumentThatALaterFieldWouldRefuseForItsTwoNulls() throws IOException {
+        send("PUT /nulls", "{}");
+        send("PUT /nulls/_doc/1", "{'o': {'x': null}, 'o.x': null}");
+        send("PUT /nulls/_mapping", "{'properties': {'o.x': {'type': 'long', 'null_value': 5}}}");
+
+        assertBothCopiesAreWhole();
+    }
+
+    @Test
+    void whatIsDefinedJustBeforeABackupsCut() throws IOException {
+        send("PUT /events", "{'aliases': {'current': {}}, 'mappings': {'dynamic': true}}");
+        send("PUT /next", "{}");
+        AtomicBoolean changed = new AtomicBoolean();
+        try (var proxy = new Interceptor(rest, (request, node) -> {
+            if (request.contains("/_tombstones/") && !changed.getAndSet(true)) {
+                send("PUT /events/_doc/1", "{'z': 7, 'a': 8}");
+                send("DELETE /events/_alias/current", "");
+                send("PUT /next/_alias/current", "{}");
+                sql("CREATE VIEW late AS SELECT z FROM events");
+            }
+            return node.get();
+        })) {
+            tool(proxy.address(), "backup", indices()).require();
+        }
+
+        assertBackupRestores(answers());
+        assertThat(column("SELECT z FROM late")).containsExactly("7");
+    }
+
+    @Test
+    void anAliasThatMovesAsABackupTakesItsCut() throws IOException {
+        send("PUT /old", "{'aliases': {'current': {}}}");
+        send("PUT /next", "{}");
+        AtomicBoolean changed = new AtomicBoolean();
+        try (var proxy = new Interceptor(rest, (request, node) -> {
+            RestClient.Response response = node.get();
+            if (request.equals("GET /_alias") && !changed.getAndSet(true)) {
+                send("DELETE /old/_alias/current", "");
+                send("PUT /next/_alias/current", "{}");
+                send("PUT /current/_doc/1", "{}");
+            }
+            return response;
+        })) {
+            tool(proxy.address(), "backup", indices()).require();
+        }
+
+        assertBackupRestores(answers());
+        assertThat(column("SELECT _id FROM \"current\"")).containsExactly("1");
+    }
+
+    private void assertBothCopiesAreWhole() throws IOException {
+        Map<String, Object> before = answers();
+        send("PUT /_snapshot/r/s?wait_for_completion", "{}");
+        try {
+            tool(cluster.node(0).http(), "backup", indices()).require();
+            assertBackupRestores(before);
+            empty();
+            send("POST /_snapshot/r/s/_restore?wait_for_completion", "{}");
+            assertAnswers("snapshot", before);
+        } finally {
+            send("DELETE /_snapshot/r/s", "");
+        }
+    }
+
+    private void assertBackupRestores(Map<String, Object> before) throws IOException {
+        empty();
+        assertAnswers(tool(cluster.node(0).http(), "restore", List.of()).require(), before);
+    }
+
+    private static void assertAnswers(String copy, Map<String, Object> before) {
+        Map<String, Object> after = answers();
+        before.forEach((what, answer) ->
+                assertThat(after.get(what)).as("%s after: %s", what, copy).isEqualTo(answer));
+        assertThat(after).hasSameSizeAs(before);
+    }
+
+    private static Map<String, Object> answers() {
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> rest.post("/_refresh", "")
+                                .require()
+                                .at("/_shards/failed")
+                                .asInt()
+                        == 0);
+        Map<String, Object> answers = new TreeMap<>();
+        List<String> queries = new ArrayList<>(List.of("SELECT statement FROM cutline.views"));
+        for (String index : indices()) {
+            JsonNode description = rest.get("/" + index).require().path(index);
+            ((ObjectNode) description.at("/settings/index")).remove("uuid");
+            answers.put(index, description);
+            queries.add("SELECT _id, \".version\", _source FROM \"" + index + '"');
+        }
+        column("SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'")
+                .forEach(table -> queries.add("SELECT 1, * FROM \"" + table + '"'));
+        for (String query : queries) {
+            JsonNode answer = sql(query);
+            answers.put(
+                    query,
+                    List.of(
+                            answer.path("columns"),
+                            answer.path("rows")
+                                    .valueStream()
+                                    .map(JsonNode::toString)
+                                    .sorted()
+                                    .toList()));
+        }
+        return answers;
+    }
+
+    private static List<String> indices() {
+        return rest.get("/_alias")
+                .require()
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static List<String> column(String query) {
+        return sql(query)
+                .path("rows")
+                .valueStream()
+                .map(row -> row.get(0).asText())
+                .toList();
+    }
+
+    private static JsonNode sql(String query) {
+        return rest.sql(query).require();
+    }
+
+    private static void send(String request, String body) {
+        String[] parts = request.split(" ", 2);
+        rest.send(parts[0], parts[1], body.replace('\'', '"')).require();
+    }
+
+    private Program tool(String http, String command, List<String> indices) throws IOException {
+        Stream<String> start = Stream.of(
+                Program.HOME.resolve("bin/cutline").toString(),
+                command,
+                "--http=" + http,
+                "--sql=" + cluster.node(0).sql(),
+                dir.resolve("backup").toString());
+        return Program.run(Map.of(), Stream.concat(start, indices.stream()).toArray(String[]::new));
+    }
+}

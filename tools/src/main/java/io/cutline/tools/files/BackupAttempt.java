@@ -1,0 +1,169 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Copies indices at one cut, with the definitions that go with that cut. */
+final class BackupAttempt {
+    /** Nothing tells which of their two meanings the names had at the cut. */
+    static final class NamesChanged extends IllegalStateException {
+        NamesChanged() {
+            super("the indices or their aliases change too fast for a backup");
+        }
+    }
+
+    /** From after the cut, so that the mappings have every field of its documents. */
+    private record Definitions(
+            Map<String, RemoteIndex.Description> indices, List<Views.View> views, List<Templates.Template> templates) {}
+
+    private final RestClient rest;
+    private final Set<String> names;
+    private final CutReader reader;
+    private final BackupWriter writer;
+    private final Map<String, JsonNode> uuids = new HashMap<>();
+    private final List<Tombstones> tombstones = new ArrayList<>();
+    private Optional<Definitions> definitions = Optional.empty();
+
+    BackupAttempt(RestClient rest, Set<String> names, CutReader reader, BackupWriter writer) {
+        this.rest = rest;
+        this.names = names;
+        this.reader = reader;
+        this.writer = writer;
+    }
+
+    Manifest copy() throws IOException, SQLException {
+        Map<String, List<String>> columns = new LinkedHashMap<>();
+        for (String name : names) {
+            columns.put(name, prepare(name));
+        }
+        copyTombstones();
+        JsonNode aliases = aliases();
+        String taken = Instant.now().toString();
+        // The first row shows that the cut has been taken.
+        Map<String, Fingerprint> contents = reader.read(columns, document -> {
+            defineOnce(aliases);
+            writer.add(document);
+        });
+        Definitions defined = defineOnce(aliases);
+        JsonNode cut = reader.cut();
+        List<Manifest.Index> indices = new ArrayList<>();
+        for (String name : names) {
+            indices.add(entry(
+                    name,
+                    defined.indices().get(name),
+                    columns.get(name),
+                    aliases.path(name).path("aliases"),
+                    contents.get(name)));
+        }
+        return new Manifest(Manifest.FORMAT, taken, cut, indices, defined.templates(), defined.views());
+    }
+
+    /** Gives the columns that the index has so far. */
+    private List<String> prepare(String name) throws SQLException {
+        RemoteIndex.Description index = describe(name);
+        if (index.aliases().has(name)) {
+            throw new IllegalStateException(name + " is an alias; name its indices, which keep their aliases");
+        }
+        reader.requireSameOverHttp(name);
+        tombstones.add(new Tombstones(
+                new RemoteIndex(rest, name),
+                index.settings().required("number_of_shards").asInt()));
+        return fieldsOf(name, "", index);
+    }
+
+    /** On both sides of the cut, and close to it, since they expire. */
+    private void copyTombstones() throws IOException {
+        for (Tombstones each : tombstones) {
+            each.copyTo(writer);
+        }
+    }
+
+    private Definitions defineOnce(JsonNode aliasesBefore) throws IOException {
+        if (definitions.isEmpty()) {
+            if (!aliases().equals(aliasesBefore)) {
+                throw new NamesChanged();
+            }
+            copyTombstones();
+            // Before the mappings, so that these have every field that a view knows.
+            List<Views.View> views = Views.over(names, true, Views.read(rest));
+            Map<String, RemoteIndex.Description> indices = new HashMap<>();
+            names.forEach(name -> indices.put(name, describe(name)));
+            definitions = Optional.of(new Definitions(indices, views, Templates.read(rest)));
+        }
+        return definitions.get();
+    }
+
+    /**
+     * Those of all the indices, at one moment. The node catches up with the metadata to answer, so what it says next is no older.
+     * A backup is also taken of a version that has no aliases.
+     */
+    private JsonNode aliases() {
+        RestClient.Response response = rest.get("/_alias");
+        return response.status() == 400 || response.status() == 404
+                ? Json.MAPPER.createObjectNode()
+                : ((ObjectNode) response.require()).retain(names);
+    }
+
+    /** @param columns as they were before the cut. A restore maps those that have come since after the documents */
+    private Manifest.Index entry(
+            String name, RemoteIndex.Description index, List<String> columns, JsonNode aliases, Fingerprint contents)
+            throws SQLException {
+        List<String> own = columns;
+        List<String> nested = new ArrayList<>();
+        if (columns.size() < index.types().size()) {
+            own = fieldsOf(name, "", index);
+            for (var field : index.types().entrySet()) {
+                if (field.getValue().equals("nested")) {
+                    nested.add(field.getKey());
+                    nested.addAll(fieldsOf(name + "." + field.getKey(), field.getKey() + ".", index));
+                }
+            }
+            var _ = describe(name);
+        }
+        Map<String, String> fields = new LinkedHashMap<>();
+        own.forEach(column -> fields.put(column, index.types().get(column)));
+        ObjectNode settings = index.settings().deepCopy();
+        return new Manifest.Index(
+                name,
+                settings.without(List.of("uuid", "current_groups")),
+                fields,
+                nested,
+                index.mappings(),
+                aliases,
+                writer.widthsOf(name),
+                contents,
+                writer.hasTombstones(name));
+    }
+
+    /** The described fields that are a table's columns, in the order of those. */
+    private List<String> fieldsOf(String table, String prefix, RemoteIndex.Description index) throws SQLException {
+        return reader.columns(table).stream()
+                .map(prefix::concat)
+                .filter(index.types()::containsKey)
+                .toList();
+    }
+
+    /** Throws unless it is the index that first had the name. */
+    private RemoteIndex.Description describe(String name) {
+        RemoteIndex.Description index = new RemoteIndex(rest, name)
+                .describe()
+                .orElseThrow(() -> new IllegalStateException("there is no index " + name));
+        JsonNode uuid = index.settings().path("uuid");
+        if (!uuids.computeIfAbsent(name, _ -> uuid).equals(uuid)) {
+            throw new NamesChanged();
+        }
+        return index;
+    }
+}

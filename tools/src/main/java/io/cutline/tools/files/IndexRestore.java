@@ -1,0 +1,119 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.tools.client.Router;
+import io.cutline.tools.util.ProgressBar;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** Creates one index of a backup, fills it, and reads it back. */
+record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, CutReader reader) {
+    /**
+     * What is mapped before the documents, best first. A field that is mapped after them gives the same answers, but is read from their
+     * sources. A backup does not know of every document that is older than a field, and would be refused for it now.
+     */
+    private enum Early {
+        ALL,
+        UNNESTED,
+        NOTHING
+    }
+
+    private static final class Refused extends IllegalStateException {
+        Refused(String message) {
+            super(message);
+        }
+    }
+
+    /** @param cut the backup's */
+    void run(JsonNode cut) throws IOException, SQLException {
+        System.out.println("Restoring " + index.name() + ". If this stops, delete the index before you try again.");
+        Sent sent = createAndFill(Early.ALL);
+        // Columns follow from sources and the mapping, so none is read, and every width is 0.
+        Fingerprint found =
+                reader.read(Map.of(index.name(), List.of()), _ -> {}).get(index.name());
+        if (!sent.asFiled.equals(index.contents()) || !found.equals(sent.withoutWidths)) {
+            throw new IllegalStateException("%s differs from the backup: it has %,d documents, and the backup %,d"
+                    .formatted(index.name(), found.documents(), index.contents().documents()));
+        }
+        if (index.hasTombstones()) {
+            try (var saved = folder.open(BackupFolder.tombstonesName(index.name()))) {
+                Tombstones.restore(
+                        index.name(), saved, cut.required("seq_no").required(index.name()), reader, importer());
+            }
+        }
+        System.out.printf("%s: %,d documents, equal to the backup%n", index.name(), found.documents());
+    }
+
+    private Sent createAndFill(Early early) throws IOException, SQLException {
+        remote().createCopy(RemoteIndex.definition(index.settings(), Map.of()));
+        reader.requireSameOverHttp(index.name());
+        var mapping = new GrowingMapping(index, remote());
+        try {
+            return fill(mapping, early);
+        } catch (RuntimeException refused) {
+            if (early == Early.NOTHING
+                    || Stream.<Throwable>iterate(refused, Objects::nonNull, Throwable::getCause)
+                            .noneMatch(Refused.class::isInstance)) {
+                throw refused;
+            }
+            boolean nested = early == Early.ALL && mapping.hasNested();
+            System.out.printf(
+                    "Starting again, with %s fields mapped last, since some documents are older than those.%n",
+                    nested ? "the nested" : "all");
+            remote().delete();
+            return createAndFill(nested ? Early.UNNESTED : Early.NOTHING);
+        }
+    }
+
+    /** The mapping grows between files, so that no document meets a field that it is known not to fit. */
+    private Sent fill(GrowingMapping mapping, Early early) throws IOException {
+        if (early == Early.ALL) {
+            mapping.addNested();
+        }
+        Sent sent = new Sent();
+        var bar = new ProgressBar(index.contents().documents());
+        long done = 0;
+        for (int width : index.widths()) {
+            if (early != Early.NOTHING) {
+                mapping.widenTo(width);
+            }
+            long before = done;
+            try (Rows rows = folder.documents(index.name(), width, sent::add)) {
+                done += importer().run(rows, count -> bar.show(before + count)).saved();
+            }
+        }
+        mapping.complete();
+        return sent;
+    }
+
+    private Importer importer() {
+        return new Importer(router, index.name(), Importer.OnClash.SKIP, bad -> {
+            throw new Refused("a document of " + index.name() + " was refused: " + bad.reason());
+        });
+    }
+
+    private RemoteIndex remote() {
+        return new RemoteIndex(router.node(0).rest(), index.name());
+    }
+
+    /** The documents that have been read from the backup. */
+    private static final class Sent {
+        Fingerprint asFiled = Fingerprint.EMPTY;
+        Fingerprint withoutWidths = Fingerprint.EMPTY;
+
+        void add(CutReader.Document document) {
+            asFiled = asFiled.with(document);
+            withoutWidths = withoutWidths.with(new CutReader.Document(
+                    document.index(),
+                    0,
+                    document.id(),
+                    document.source(),
+                    OptionalLong.of(document.version().orElse(1))));
+        }
+    }
+}
