@@ -4,8 +4,8 @@
 
 **Cause.** Views were held only together with a cut, and a younger view never. A view could take the name of a held alias or index. At a named cut, a pattern matched today's indices.
 
-**Fix.** A transaction holds the views from its first query of a view or an index, and a younger one once it has read that. Whatever has taken a held name is hidden, also at a named cut. There a pattern leaves out an index that the cut lacks, unless only an alias of that matches, which still gets 409.
+**Fix.** A transaction holds the views from its first query of a view or an index, and a younger one once it has read that. Whatever has taken a held name is hidden, also at a named cut. There a pattern leaves out an index that is younger than the cut.
 
 **Tests.** Four cases of `CutAndCatalogTest`. The three scripts say `ok`. Only the third script covers named cuts.
 
-**Cost.** A pattern at a named cut no longer gets 409 for an index outside the cut, even one that existed then.
+**A failed attempt.** At first a pattern left out every index that the cut lacks. That was [bug 185](184-names-at-a-named-cut.md).

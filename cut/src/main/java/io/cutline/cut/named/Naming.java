@@ -139,13 +139,14 @@ final class Naming {
                 .map(then -> covered(state.requireIndex(then.name()), cut, outside))
                 .toList();
         return new NamedCut(
-                begun.name(),
-                begun.pin(),
-                NamedCut.Status.READY,
-                cut.id(),
-                cut.metadataVersion(),
-                clock.millis() - lease.ageMillis(),
-                covered);
+                        begun.name(),
+                        begun.pin(),
+                        NamedCut.Status.READY,
+                        cut.id(),
+                        cut.metadataVersion(),
+                        clock.millis() - lease.ageMillis(),
+                        covered)
+                .withNamesIn(state);
     }
 
     private static NamedCut.Covered covered(IndexInfo index, Cut cut, Set<String> aliasesOfOthers) {

@@ -4,12 +4,14 @@ import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -20,6 +22,7 @@ import java.util.stream.Collectors;
  * @param pin new each time that the name is used
  * @param cutId 0 while it is being made, as are the other numbers
  * @param takenMillis a wall clock from before its instant
+ * @param everyIndex the aliases of each index of that time, in the cut or not. Empty if that was not kept
  */
 public record NamedCut(
         String name,
@@ -28,9 +31,21 @@ public record NamedCut(
         long cutId,
         long metadataVersion,
         long takenMillis,
-        List<Covered> indices) {
+        List<Covered> indices,
+        @Since(8) @Added(tag = 0, skippable = true) Map<String, List<String>> everyIndex) {
     /** Digits alone are the id of a cut. */
     private static final Pattern NAME = Pattern.compile("(?![0-9]+$)[a-z0-9][a-z0-9_.-]{0,127}");
+
+    public NamedCut(
+            String name,
+            UUID pin,
+            Status status,
+            long cutId,
+            long metadataVersion,
+            long takenMillis,
+            List<Covered> indices) {
+        this(name, pin, status, cutId, metadataVersion, takenMillis, indices, Map.of());
+    }
 
     public enum Status {
         @Tag(0)
@@ -136,9 +151,16 @@ public record NamedCut(
     }
 
     public NamedCut with(Status other) {
-        return new NamedCut(name, pin, other, cutId, metadataVersion, takenMillis, indices);
+        return new NamedCut(name, pin, other, cutId, metadataVersion, takenMillis, indices, everyIndex);
     }
 
+    public NamedCut withNamesIn(ClusterState state) {
+        Map<String, List<String>> all = new TreeMap<>(Maps.transformValues(
+                state.indices(), index -> List.copyOf(index.aliases().keySet())));
+        return new NamedCut(name, pin, status, cutId, metadataVersion, takenMillis, indices, all);
+    }
+
+    /** It knows of no index but those. */
     public NamedCut withIndices(List<Covered> others) {
         return new NamedCut(name, pin, status, cutId, metadataVersion, takenMillis, others);
     }

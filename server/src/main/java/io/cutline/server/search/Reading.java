@@ -128,8 +128,8 @@ final class Reading implements AutoCloseable {
     }
 
     Targets targets(String names, boolean mayBeMissing) {
-        Targets targets = Targets.in(
-                catalog, state -> new Targets(names, mayBeMissing, request.caller(), atItsCut(state), askedCut()));
+        Targets targets =
+                Targets.in(catalog, state -> new Targets(names, mayBeMissing, request.caller(), state, askedCut()));
         if (targets.indices().isEmpty() && askedCut().matches("[0-9]+")) {
             // No statement will read the cut, and so show that it had indices of these names.
             try (CutLease lease = cuts.recall(Long.parseLong(askedCut())).join()) {
@@ -145,13 +145,6 @@ final class Reading implements AutoCloseable {
 
     private String askedCut() {
         return request.param("cut").orElse("");
-    }
-
-    private ClusterState atItsCut(ClusterState now) {
-        return request.param("cut")
-                .flatMap(name -> NamedCut.readyAs(name, now))
-                .map(named -> named.laidOver(now))
-                .orElse(now);
     }
 
     void run(Job job) {
@@ -233,8 +226,7 @@ final class Reading implements AutoCloseable {
         ClusterState state =
                 mayHaveMoreFields ? catalog.sync().join() : CutCatalog.after(taken, catalog, CompletableFuture::join);
         boolean hasOwnNames = NamedCut.isName(askedCut());
-        if (!targets.holdAt(taken, atItsCut(state))
-                || !(hasOwnNames || targets.wereNamedSoAt(taken, catalog.formerNames()))) {
+        if (!targets.holdAt(taken, state) || !(hasOwnNames || targets.wereNamedSoAt(taken, catalog.formerNames()))) {
             throw new Outdated();
         }
     }

@@ -79,7 +79,7 @@ record Scope(Targets targets, int place, List<String> nesting) {
         targets.noteAliases();
         return Optional.of(new Field(
                 new Mapping.Field(name, FieldType.KEYWORD, Map.of(FieldOption.ARRAY, "")),
-                Sql.array(Type.TEXT, Targets.namesOf(index()).toList())));
+                Sql.array(Type.TEXT, targets.namesOf(index()))));
     }
 
     /** The field of that name, or else those of the object. */

@@ -35,6 +35,7 @@ public final class Targets {
     private final boolean mayBeMissing;
     private final Caller caller;
     private final String cutName;
+    private final Optional<NamesOfThen> namesOfThen;
     private final List<IndexInfo> indices;
     private final Set<String> fieldsUsed = new HashSet<>();
     private final Set<String> fieldsChecked = new HashSet<>();
@@ -48,6 +49,7 @@ public final class Targets {
     /** @param cutName by which a cut was asked for, if any was */
     Targets(String names, boolean mayBeMissing, Caller caller, ClusterState state, String cutName) {
         this.cutName = cutName;
+        namesOfThen = NamedCut.readyAs(cutName, state).map(cut -> new NamesOfThen(cut, state));
         this.names = List.of((names.equals("_all") ? "*" : names).split(",", MAX_NAMES + 1));
         if (this.names.size() > MAX_NAMES) {
             throw ErrorCode.BAD_REQUEST.error("a search may list ", MAX_NAMES, " names");
@@ -72,16 +74,22 @@ public final class Targets {
         return resolve.apply(catalog.sync().join());
     }
 
-    private List<IndexInfo> resolveIn(ClusterState state) {
+    private List<IndexInfo> resolveIn(ClusterState now) {
+        ClusterState state =
+                NamedCut.readyAs(cutName, now).map(cut -> cut.laidOver(now)).orElse(now);
+        Optional<NamesOfThen> known = namesOfThen.filter(NamesOfThen::areAllKnown);
         Map<String, IndexInfo> found = new TreeMap<>();
         for (String name : names) {
             if (takesAway(name)) {
-                found.values().removeIf(index -> isCalled(name.substring(1), index));
-            } else {
-                (name.contains("*") ? matchingAtCut(name, state) : named(state, name))
-                        .forEach(index -> found.put(index.name(), index));
+                namesOfThen.ifPresent(then -> then.requireKnown(name.substring(1)));
+                found.values().removeIf(index -> isCalled(name.substring(1), namesOf(index)));
+            } else if (!name.contains("*")) {
+                named(state, name).forEach(index -> found.put(index.name(), index));
+            } else if (known.isEmpty()) {
+                matching(name, state, caller).forEach(index -> found.put(index.name(), index));
             }
         }
+        known.ifPresent(then -> then.select(this::wants).forEach(index -> found.put(index, state.requireIndex(index))));
         if (found.size() > MAX_INDICES) {
             throw ErrorCode.BAD_REQUEST.error(
                     "a search may read ", MAX_INDICES, " indices, but this names ", found.size());
@@ -93,25 +101,27 @@ public final class Targets {
     public static List<IndexInfo> matching(String pattern, ClusterState state, Caller caller) {
         return state.indices().values().stream()
                 .filter(index -> index.open() && caller.may(Right.READ, index.name()))
-                .filter(index -> isCalled(pattern, index))
+                .filter(index -> isCalled(pattern, FormerNames.namesOf(index)))
                 .toList();
     }
 
-    /** At a named cut a pattern means the indices of that cut. But an alias that it matches is never taken in part. */
-    private List<IndexInfo> matchingAtCut(String pattern, ClusterState state) {
-        Optional<NamedCut> cut = NamedCut.readyAs(cutName, state);
-        return matching(pattern, state, caller).stream()
-                .filter(index ->
-                        cut.isEmpty() || cut.get().covered(index).isPresent() || !Glob.matches(pattern, index.name()))
-                .toList();
+    private static boolean isCalled(String pattern, List<String> called) {
+        return called.stream().anyMatch(name -> Glob.matches(pattern, name));
     }
 
-    private static boolean isCalled(String pattern, IndexInfo index) {
-        return namesOf(index).anyMatch(name -> Glob.matches(pattern, name));
+    /** Its own, and its aliases at the cut. */
+    List<String> namesOf(IndexInfo index) {
+        return namesOfThen.map(then -> then.of(index)).orElseGet(() -> FormerNames.namesOf(index));
     }
 
-    static Stream<String> namesOf(IndexInfo index) {
-        return FormerNames.namesOf(index).stream();
+    /** Only a pattern passes over what the caller may not read. */
+    private boolean wants(List<String> called) {
+        if (includes(called)) {
+            called.stream()
+                    .filter(names::contains)
+                    .forEach(name -> caller.requireBehind(name, Right.READ, called.getFirst()));
+        }
+        return includes(called) && caller.may(Right.READ, called.getFirst());
     }
 
     /** On each index, and on each alias by which one was named. */
@@ -154,6 +164,7 @@ public final class Targets {
 
     /** Notes that the answer depends on the aliases of its indices, and not only on which those are. */
     void noteAliases() {
+        namesOfThen.ifPresent(then -> then.requireKnown("*"));
         readsAliases = true;
     }
 
@@ -176,7 +187,7 @@ public final class Targets {
     private boolean includes(List<String> called) {
         for (String name : names.reversed()) {
             String pattern = takesAway(name) ? name.substring(1) : name;
-            if (called.stream().anyMatch(own -> Glob.matches(pattern, own))) {
+            if (isCalled(pattern, called)) {
                 return !takesAway(name);
             }
         }

@@ -1,7 +1,9 @@
 package io.cutline.server.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.cutline.core.access.Caller;
 import io.cutline.core.data.Mapping;
 import io.cutline.cut.Cut;
@@ -11,10 +13,12 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.NamedCut;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -75,5 +79,47 @@ class TargetsTest {
 
         assertThat(targets.wereNamedSoAt(new Cut(1, Map.of(), 1), former)).isEqualTo(holds);
         assertThat(targets.wereNamedSoAt(new Cut(2, Map.of(), 2), former)).isTrue();
+    }
+
+    private static IndexInfo index(String name, String... aliases) {
+        return new IndexInfo(
+                        name, new UUID(3, name.hashCode()), 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of())
+                .withAliases(Maps.toMap(List.of(aliases), _ -> AliasWrites.NEVER), 1);
+    }
+
+    /** The cut has the first two logs. {@code hold} is also on {@code mail}, and the third log is younger. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            logs-*       ; true  ; [logs-1, logs-2]
+            logs-*,-hold ; true  ; [logs-2]
+            hold,-mail   ; true  ; [logs-1]
+            *            ; true  ; does not cover
+            ho*          ; true  ; does not cover
+            logs-1,-hold ; false ; has not kept
+            """)
+    void namesMeanAtANamedCutWhatTheyDidThen(String names, boolean keptNames, String outcome) {
+        List<IndexInfo> logs = List.of(index("logs-1", "hold"), index("logs-2"));
+        ClusterState then = ClusterState.EMPTY
+                .withIndex(logs.getFirst())
+                .withIndex(logs.getLast())
+                .withIndex(index("mail", "hold"));
+        var cut = new NamedCut(
+                "then",
+                new UUID(4, 4),
+                NamedCut.Status.READY,
+                1,
+                1,
+                0,
+                logs.stream().map(log -> new NamedCut.Covered(log, List.of())).toList());
+        ClusterState now =
+                then.withIndex(index("logs-3")).withNamedCuts(List.of(keptNames ? cut.withNamesIn(then) : cut));
+        Supplier<Targets> targets = () -> new Targets(names, false, Caller.UNRESTRICTED, now, "then");
+
+        if (outcome.startsWith("[")) {
+            assertThat(targets.get().indices().stream().map(IndexInfo::name).toList())
+                    .hasToString(outcome);
+        } else {
+            assertThatThrownBy(targets::get).hasMessageContaining(outcome);
+        }
     }
 }

@@ -1,0 +1,52 @@
+package io.cutline.server.search;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.Glob;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.FormerNames;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NamedCut;
+import io.cutline.plan.algebra.Lists;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** What indices were called at a named cut. An alias may have stood for some that are in it and for others that are not. */
+record NamesOfThen(NamedCut cut, ClusterState now) {
+    /** They are not if an earlier version made the cut, or if the metadata had forgotten it. */
+    boolean areAllKnown() {
+        return !cut.everyIndex().isEmpty();
+    }
+
+    /** Its own name comes first. The index is as {@link NamedCut#laidOver} shows it. */
+    List<String> of(IndexInfo index) {
+        return cut.everyIndex().containsKey(index.name()) ? of(index.name()) : FormerNames.namesOf(index);
+    }
+
+    private List<String> of(String index) {
+        return Lists.concat(List.of(index), cut.everyIndex().get(index));
+    }
+
+    /** The indices whose names are wanted. Throws if the cut lacks one. */
+    List<String> select(Predicate<List<String>> wanted) {
+        List<String> found = cut.everyIndex().keySet().stream()
+                .filter(index -> wanted.test(of(index)))
+                .toList();
+        if (!Lists.map(cut.indicesIn(now), IndexInfo::name).containsAll(found)) {
+            throw ErrorCode.CUT_DOES_NOT_COVER.error(
+                    "cut [", cut.name(), "] does not cover every index that these names stood for");
+        }
+        return found;
+    }
+
+    /** Throws if an index of the cut may have had an alias of this pattern, unknown to the cut. */
+    void requireKnown(String pattern) {
+        for (NamedCut.Covered then : areAllKnown() ? List.<NamedCut.Covered>of() : cut.indices()) {
+            if (then.in(now).stream()
+                    .flatMap(index -> index.aliases().keySet().stream())
+                    .anyMatch(alias -> !then.aliases().contains(alias) && Glob.matches(pattern, alias))) {
+                throw ErrorCode.CUT_DOES_NOT_COVER.error(
+                        "cut [", cut.name(), "] has not kept every alias that this search depends on");
+            }
+        }
+    }
+}
