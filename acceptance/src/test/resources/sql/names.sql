@@ -37,3 +37,9 @@ unsupported SELECT interval '1' second(2)
 unsupported SELECT id FROM ONLY (makers)
 unsupported SELECT * FROM ROWS FROM (generate_series(1, 2))
 unsupported SELECT U&"a" FROM (SELECT 1 AS u, 2 AS a) x
+
+-- An outer table's column wins over an inner field that is spelt like it
+SELECT mm, (SELECT count(*) FROM parts p WHERE p."size.mm" = size.mm) FROM (VALUES (8), (3), (1)) size (mm)
+SELECT mm FROM (VALUES (8), (3), (1)) size (mm) WHERE NOT EXISTS (SELECT FROM parts WHERE part = size.mm)
+SELECT mm, n FROM (VALUES (8), (3)) size (mm), LATERAL (SELECT count(*) AS n FROM parts WHERE "size.mm" = size.mm) q
+SELECT mm, (SELECT (SELECT max(size.mm + p.id) FROM parts p) FROM makers LIMIT 1) FROM (VALUES (80), (3)) size (mm)

@@ -48,15 +48,19 @@ record Scope(Scope parent, Names names, Map<String, Output> with, String clause,
                 .findFirst();
     }
 
-    /** {@code a.b} is column b of table a if there is one, and otherwise the nested field {@code "a.b"}. */
+    /** {@code a.b} is column b of table a if there is one, however far out, and otherwise the field {@code "a.b"}. */
     Field column(Term.Name name) {
         List<String> parts = name.parts().size() > 2 ? withoutAnySchema(name.parts()) : name.parts();
         String qualified = String.join(".", parts.subList(1, parts.size()));
+        Optional<Field> ofTable = parts.size() > 1
+                ? table(parts.getFirst()).flatMap(fields -> Names.find(fields, qualified, name.at()))
+                : Optional.empty();
+        if (ofTable.isPresent()) {
+            return ofTable.get();
+        }
         for (Scope scope = this; scope != null; scope = scope.parent) {
             List<Field> table = parts.size() > 1 ? scope.names.tables().get(parts.getFirst()) : null;
-            List<Field> bare = scope.names.fields();
-            Optional<Field> field = Names.find(table == null ? List.of() : table, qualified, name.at())
-                    .or(() -> Names.find(bare, String.join(".", name.parts()), name.at()));
+            Optional<Field> field = Names.find(scope.names.fields(), String.join(".", name.parts()), name.at());
             if (field.isPresent()) {
                 return field.get();
             } else if (table != null) {
