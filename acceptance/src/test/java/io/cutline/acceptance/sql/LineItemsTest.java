@@ -1,9 +1,12 @@
 package io.cutline.acceptance.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cutline.acceptance.sql.Comparison.Verdict;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -24,6 +27,28 @@ class LineItemsTest {
     @MethodSource("runs")
     void everyAnswerEqualsPostgres(long seed, Layout layout, Twins twins) throws SQLException {
         run(seed, layout, twins, 2);
+    }
+
+    @Test
+    void aJoinKeepsItsKeysWhenTheDocumentsAreWrittenLast(Twins twins) throws SQLException {
+        twins.load(Fixture.tables(twins.postgres(), """
+                CREATE TABLE deals AS SELECT ('s' || n % 12)::varchar AS sku, ('v' || n % 7)::varchar AS vendor, n % 5 AS n
+                FROM generate_series(0, 99) n"""), Layout.ORDINARY);
+        String lines = "SELECT l._id, d.* FROM \"po.lines\" l JOIN deals d ON d.sku = l.sku ";
+        List<Query> queries = Stream.of(
+                        "JOIN po o ON o._id = l._id AND d.vendor = o.vendor",
+                        "JOIN po o ON o._id = l._id AND d.n = o.n + 1",
+                        "LEFT JOIN deals e ON e.n = l.qty JOIN po o ON o._id = l._id AND d.vendor = o.vendor")
+                .map(rest -> Query.of(lines + rest))
+                .toList();
+        try (var _ = new RandomOrders(twins, new Dice(1), Layout.ORDINARY)) {
+            new Report("documents last", twins.compare(queries)).expect(Verdict.SAME_ROWS, queries.size());
+            for (Query query : queries) {
+                assertThat(twins.overHttp(Query.of("EXPLAIN " + query.sql())))
+                        .contains("inner join")
+                        .doesNotContain(": filter ");
+            }
+        }
     }
 
     /** The same queries are asked again as the orders change. */

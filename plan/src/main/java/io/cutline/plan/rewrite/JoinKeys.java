@@ -26,11 +26,49 @@ final class JoinKeys {
                 .orElseGet(() -> hashJoin(kind, left, right, condition));
     }
 
+    /** The plan's rows that meet a condition, which becomes part of the lowest inner join that has its columns. */
+    static Plan narrowed(Plan plan, Expr condition) {
+        BitSet read = Exprs.columns(condition);
+        if (plan instanceof Plan.Project project
+                && read.stream().allMatch(column -> isCopy(project.columns().get(column)))) {
+            return new Plan.Project(
+                    narrowed(project.input(), Exprs.substitute(condition, project.columns())), project.columns());
+        } else if (plan instanceof Plan.Filter filter) {
+            return new Plan.Filter(narrowed(filter.input(), condition), filter.condition());
+        } else if (plan instanceof Plan.Join join && join.kind() != Kind.FULL) {
+            int width = join.left().types().size();
+            if (read.length() <= width) {
+                return new Plan.Join(
+                        join.kind(), narrowed(join.left(), condition), join.right(), join.keys(), join.residual());
+            } else if (join.kind() == Kind.INNER && read.nextSetBit(0) >= width) {
+                Plan right = narrowed(join.right(), Exprs.remap(condition, column -> column - width));
+                return new Plan.Join(Kind.INNER, join.left(), right, join.keys(), join.residual());
+            } else if (join.kind() == Kind.INNER) {
+                return hashJoin(
+                        Kind.INNER,
+                        join.left(),
+                        join.right(),
+                        join.keys(),
+                        Exprs.and(List.of(join.residual(), condition)));
+            }
+        }
+        return new Plan.Filter(plan, condition);
+    }
+
+    /** A column, perhaps as a decimal. */
+    private static boolean isCopy(Expr value) {
+        return (Exprs.scaleOf(value).isPresent() ? ((Expr.Call) value).arg(0) : value) instanceof Ref;
+    }
+
     private static Plan hashJoin(Kind kind, Plan left, Plan right, Expr condition) {
+        return hashJoin(kind, left, right, List.of(), condition);
+    }
+
+    private static Plan hashJoin(Kind kind, Plan left, Plan right, List<Plan.Join.Key> known, Expr condition) {
         int leftWidth = left.types().size();
         Side leftSide = new Side(left, 0);
         Side rightSide = new Side(right, leftWidth);
-        List<Plan.Join.Key> keys = new ArrayList<>();
+        List<Plan.Join.Key> keys = new ArrayList<>(known);
         List<Expr> residual = new ArrayList<>();
         for (Expr conjunct : Exprs.conjuncts(condition)) {
             Conditions.asKey(conjunct, leftSide.span, rightSide.span)

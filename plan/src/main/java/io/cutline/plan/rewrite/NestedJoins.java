@@ -8,6 +8,7 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.algebra.Terms;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.ArrayList;
@@ -188,8 +189,15 @@ final class NestedJoins {
         };
     }
 
+    /** The guest has moved below joins that were made without it, and its conditions may be keys of those. */
     private Plan filtered(Plan plan) {
-        return outside.isEmpty() ? plan : new Plan.Filter(plan, Exprs.and(outside));
+        List<Expr> harmless = Lists.filter(outside, condition -> !Terms.isFragile(condition));
+        List<Expr> fragile = Lists.filter(outside, Terms::isFragile);
+        Plan rows = plan;
+        for (Expr condition : harmless) {
+            rows = JoinKeys.narrowed(rows, condition);
+        }
+        return fragile.isEmpty() ? rows : new Plan.Filter(rows, Exprs.and(fragile));
     }
 
     /** The columns of the host's scan, and then the guest's values. */
