@@ -4,6 +4,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A statement that is ready to run, any number of times. It holds nothing that needs closing. */
 public interface Prepared {
@@ -25,6 +26,11 @@ public interface Prepared {
     /** Whether it answers with the rows of a query, so that its result can wait as a cursor. */
     default boolean isQuery() {
         return false;
+    }
+
+    /** Starts a run whose client is yet to be told the columns, so that those may still change. */
+    default <T> T undescribed(Supplier<T> start) {
+        return start.get();
     }
 
     /** Whether the text held no statement at all. Running it does nothing. */

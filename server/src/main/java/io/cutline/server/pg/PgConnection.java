@@ -42,6 +42,15 @@ final class PgConnection {
     private Map<String, String> reported = Map.of();
     private State state = State.BUSY;
 
+    /** Whether the last Parse has been followed only by a Bind of its statement, so that the client cannot know the columns. */
+    private boolean undescribed;
+
+    private String lastParsed = "";
+    private char lastType;
+
+    /** A portal whose description waits for the next message. If that runs it, the columns can be those of its cut. */
+    private Optional<Portal> toDescribe = Optional.empty();
+
     /** The text in hand, which an error's position points into. */
     private String sql = "";
 
@@ -82,6 +91,7 @@ final class PgConnection {
             attempt(type, message);
             sql = "";
         }
+        lastType = type;
         if (type == 'S' || (state == State.BUSY && isSimple(type))) {
             ready();
         }
@@ -95,12 +105,16 @@ final class PgConnection {
 
     private void attempt(char type, Message message) {
         try {
+            if (type != 'E') {
+                describeAtLast();
+            }
+            undescribed &= type == 'B' || type == 'D';
             switch (type) {
                 case 'Q' -> query(message.lastString());
                 case 'P' -> parse(message);
                 case 'B' -> bind(message);
                 case 'D' -> describe(message.character(), message.lastString());
-                case 'E' -> execute(portals.get(message.string()), message.int32());
+                case 'E' -> execute(described(message.string()), message.int32());
                 case 'C' -> close(message.character(), message.lastString());
                 case 'H' -> {
                     out.flush();
@@ -113,6 +127,8 @@ final class PgConnection {
         } catch (ClientGone gone) {
             throw gone;
         } catch (RuntimeException | StackOverflowError e) {
+            toDescribe = Optional.empty();
+            undescribed = false;
             fail(CutlineException.of(e));
             state = isSimple(type) ? State.BUSY : State.SKIPPING;
         }
@@ -156,6 +172,8 @@ final class PgConnection {
         }
         message.requireEnd();
         statements.prepare(name, sql, declared);
+        undescribed = true;
+        lastParsed = name;
         out.signal(Signal.PARSE_COMPLETE);
     }
 
@@ -163,6 +181,7 @@ final class PgConnection {
         String name = message.string();
         String statementName = message.string();
         Statement statement = statements.use(statementName);
+        undescribed &= statementName.equals(lastParsed) && statement.prepared().isQuery();
         sql = statement.sql();
         List<Object> values =
                 portals.charging(charge -> Parameters.read(message, statement, session.timeZone(), charge));
@@ -183,17 +202,51 @@ final class PgConnection {
         if (!name.isEmpty() && statement.prepared().isQuery()) {
             // Other statements may come before its first Execute, so it takes its cut and its settings now, as DECLARE
             // does.
-            checkpoint();
-            session.beginImplicit();
-            portals.get(name).cursor(session).result().suspend();
+            start(portals.get(name), undescribed).result().suspend();
+            undescribed = false;
         }
         out.signal(Signal.BIND_COMPLETE);
     }
 
+    /** Starts a query that has been bound. */
+    private Cursor start(Portal portal, boolean columnsMayChange) {
+        checkpoint();
+        session.beginImplicit();
+        if (!columnsMayChange) {
+            return portal.cursor(session);
+        }
+        Statement statement = portal.statement().orElseThrow();
+        sql = statement.sql();
+        Cursor cursor = statement.prepared().undescribed(() -> portal.cursor(session));
+        portal.columns().ifPresent(columns -> portal.formats().requireFor(columns.size(), "result columns"));
+        return cursor;
+    }
+
+    /** The portal that is about to run, once any description that waits has been sent. */
+    private Portal described(String name) {
+        if (toDescribe.isPresent() && name.isEmpty()) {
+            start(toDescribe.get(), true);
+        }
+        describeAtLast();
+        return portals.get(name);
+    }
+
+    private void describeAtLast() {
+        toDescribe.ifPresent(this::describe);
+        toDescribe = Optional.empty();
+    }
+
+    private void describe(Portal portal) {
+        describeRows(portal.statement().map(this::columnsOf).orElseGet(portal::columns), portal.formats());
+    }
+
     private void describe(char kind, String name) {
-        if (isPortal(kind)) {
-            Portal portal = portals.get(name);
-            describeRows(portal.statement().map(this::columnsOf).orElseGet(portal::columns), portal.formats());
+        boolean canWait = undescribed && name.isEmpty() && lastType == 'B';
+        undescribed = false;
+        if (isPortal(kind) && canWait) {
+            toDescribe = Optional.of(portals.get(name));
+        } else if (isPortal(kind)) {
+            describe(portals.get(name));
         } else {
             Statement statement = statements.get(name);
             out.parameterDescription(statement.wireTypes());

@@ -36,6 +36,7 @@ final class PreparedQuery implements Prepared {
     private final Compiler compiler;
     private final List<Token> tokens;
     private final boolean described;
+    private boolean mayChange;
     private Zone zone;
     private Planned planned;
     private long currentIn = NO_TRANSACTION;
@@ -129,6 +130,7 @@ final class PreparedQuery implements Prepared {
 
     private boolean breaksItsDescription(Planned fresh) {
         return described
+                && !mayChange
                 && !fresh.compiled().columns().equals(planned.compiled().columns());
     }
 
@@ -140,6 +142,16 @@ final class PreparedQuery implements Prepared {
     @Override
     public Optional<List<Column>> columns() {
         return Optional.of(planned.compiled().columns());
+    }
+
+    @Override
+    public <T> T undescribed(Supplier<T> start) {
+        mayChange = true;
+        try {
+            return start.get();
+        } finally {
+            mayChange = false;
+        }
     }
 
     @Override

@@ -199,6 +199,17 @@ class SessionPlansTest extends OneSession {
     }
 
     @Test
+    void aRunThatIsDescribedAfterItsStartTakesTheColumnsOfItsCut() {
+        node.create("growing", "a long");
+        Prepared prepared = session.prepare("SELECT * FROM growing", List.of());
+        node.create("growing", "a keyword, b long");
+        prepared.undescribed(() -> session.execute(prepared, List.of())).close();
+        assertThat(prepared.columns().orElseThrow()).hasSize(2);
+        node.create("growing", "a long");
+        assertOutOfDate(prepared);
+    }
+
+    @Test
     void aStatementThatIsNotDescribedTakesTheColumnsOfItsCut() {
         node.create("growing", "a long");
         Prepared prepared = session.prepareUndescribed("SELECT * FROM growing", List.of());
