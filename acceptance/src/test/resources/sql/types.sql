@@ -56,3 +56,4 @@ SELECT id FROM makers WHERE id + 9007199254740992 IN (9007199254740993, (SELECT 
 SELECT m.id, (SELECT count(*) FROM sales WHERE qty IN ('1.0', m.rating)) FROM makers m
 SELECT country FROM makers GROUP BY 1 HAVING 2 IN ('2.0', count(*) * 1.5)
 error SELECT id FROM makers WHERE id IN ('1.0', rating)
+SELECT ('  {"a": 1} '::json #> '{}')::text, (' "b" '::json #> '{}')::text, (' 1.50 '::json #> '{}')::text

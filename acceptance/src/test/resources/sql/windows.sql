@@ -48,3 +48,5 @@ error SELECT ntile(0) OVER () FROM sales
 error SELECT nth_value(id, 0) OVER () FROM sales
 SELECT i, ntile(CASE WHEN i % 7 > i % 3 THEN 1 + i % 5 END) OVER (PARTITION BY i / 7 ORDER BY i), ntile(NULL::int) OVER (), ntile(CASE WHEN i > 9000 THEN 9004 - i END) OVER (ORDER BY i) FROM generate_series(0, 14000) i
 error SELECT ntile(nullif(1 - i, 1)) OVER (ORDER BY i) FROM generate_series(0, 3) i
+unsupported SELECT sum(g) OVER (ORDER BY g ROWS (SELECT 1) PRECEDING) FROM generate_series(1, 3) g
+unsupported SELECT (SELECT sum(g) OVER (ORDER BY g ROWS m.id PRECEDING) FROM generate_series(1, 3) g LIMIT 1) FROM makers m

@@ -158,7 +158,11 @@ final class WindowBinder {
             return new WindowCall.Bound(bound.side(), List.of());
         }
         Expr offset = terms.apply(bound.offset());
-        if (!Terms.isConstant(offset)) {
+        if (!Terms.isConstant(offset)
+                && !workspace.reads(List.of(offset)).intersects(scope.names().variables())
+                && !scope.aggregates().readsAggregate(List.of(offset))) {
+            throw ErrorCode.UNSUPPORTED.error("a subquery or an outer column in a frame's offset is not supported");
+        } else if (!Terms.isConstant(offset)) {
             throw ErrorCode.INVALID_COLUMN_REFERENCE.error("argument of ", unit, " must not contain variables");
         } else if (unit != Frame.Unit.RANGE) {
             if (!offset.type().isNumber() && offset.type() != Type.UNKNOWN) {

@@ -47,6 +47,14 @@ enum Setting {
     JIT("jit", "off", Syntax::bool),
     LC_COLLATE("lc_collate", "C", null),
     LC_CTYPE("lc_ctype", "C", null),
+    // What to_char writes for G, D and TM is the same in American English as in C. Its L is not.
+    LC_NUMERIC("lc_numeric", "C", Syntax.locale("C|POSIX|en_US")),
+    LC_TIME("lc_time", "C", Syntax.locale("C|POSIX|en_US")),
+    LC_MONETARY("lc_monetary", "C", Syntax.locale("C|POSIX")),
+    LC_MESSAGES("lc_messages", "C", Syntax.locale("C|POSIX|en_[A-Z]{2}")),
+    // Nothing ends a session for these. Tools turn them off.
+    IDLE_IN_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout", "0", Syntax::noTimeout),
+    IDLE_SESSION_TIMEOUT("idle_session_timeout", "0", Syntax::noTimeout),
 
     // From here on they are reported to the client whenever they change.
     APPLICATION_NAME("application_name", "", UnaryOperator.identity()),

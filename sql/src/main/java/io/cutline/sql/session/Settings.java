@@ -30,12 +30,21 @@ final class Settings {
     private static final int BYTES_PER_SHARED_ENTRY = 32;
     private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([^=\\s]+)=((?:\\\\.|\\S)*+)\\s*+");
 
-    /** Kept but never heeded: an application's own settings, and those of PostgreSQL's that change no result. */
+    /** An application's own settings, which are only kept. */
+    private static final Pattern CUSTOM = Pattern.compile("(?!cutline\\.).+\\..+");
+
+    /** PostgreSQL's settings of which no value could change an outcome here. One with any other value must be a {@link Setting}. */
     private static final Pattern INERT = Pattern.compile(
-            "(?!cutline\\.).+\\..+|enable_.+|lc_.+|log_.+|jit.*|\\w+_cost|\\w*work_mem|\\w+_collapse_limit|max_parallel_.+"
-                    + "|(lock|deadlock|idle_session|idle_in_transaction_session|transaction|tcp_user)_timeout"
-                    + "|client_min_messages|bytea_output|row_security|plan_cache_mode|synchronous_commit|xmloption"
-                    + "|synchronize_seqscans|check_function_bodies|escape_string_warning|geqo.*|effective_cache_size");
+            String.join(
+                    "|",
+                    // They choose among plans that give the same answer.
+                    "enable_.+|jit_.+|geqo.*|.+_cost|.*work_mem|.+_collapse_limit|max_parallel_.+",
+                    "effective_cache_size|plan_cache_mode|synchronize_seqscans",
+                    // They are about the server's log, notices, and sockets whose client has gone.
+                    "log_.+|client_min_messages|escape_string_warning|tcp_user_timeout",
+                    // They are about what there is none of: locks, bytea, XML, policies, functions and unsynced
+                    // commits.
+                    "lock_timeout|deadlock_timeout|bytea_output|xmloption|row_security|check_function_bodies|synchronous_commit"));
 
     /** The names that PostgreSQL 15 has. To use one is no mistake of the client's. */
     private static final Set<String> OF_POSTGRES =
@@ -72,7 +81,12 @@ final class Settings {
             switch (name.toLowerCase(Locale.ROOT)) {
                 // Only the name in lower case has been proved.
                 case "user" -> session.put(Setting.SESSION_AUTHORIZATION.key, sent.getOrDefault("user", value));
-                case "options", "database", "replication" -> {}
+                case "options", "database" -> {}
+                case "replication" -> {
+                    if (value.equals("database") || Syntax.bool(value).equals("on")) {
+                        throw ErrorCode.UNSUPPORTED.error("a connection for replication is not supported");
+                    }
+                }
                 default -> set(name, value, false);
             }
         });
@@ -134,6 +148,12 @@ final class Settings {
         return Duration.ofMillis(Syntax.millis(get(setting)));
     }
 
+    void requireWritable(String tag) {
+        if (get(Setting.TRANSACTION_READ_ONLY).equals("on")) {
+            throw ErrorCode.READ_ONLY_TRANSACTION.error("cannot execute ", tag, " in a read-only transaction");
+        }
+    }
+
     Zone zone() {
         String name = get(Setting.TIME_ZONE);
         if (!name.equals(zone.name())) {
@@ -150,7 +170,7 @@ final class Settings {
     void set(String name, String value, boolean isLocal) {
         String key = name.toLowerCase(Locale.ROOT);
         Optional<Setting> known = Setting.named(key);
-        if (known.isEmpty() && (key.length() > 255 || !INERT.matcher(key).matches())) {
+        if (known.isEmpty() && !isOnlyKept(key)) {
             throw unknown(name);
         } else if (session.size() + local.size() >= MAX_SETTINGS && lookUp(key) == null) {
             throw ErrorCode.TOO_LARGE.error("a session can have at most ", MAX_SETTINGS, " settings");
@@ -163,6 +183,11 @@ final class Settings {
         local.remove(key);
         (isLocal ? local : session).put(key, canonical);
         reported = null;
+    }
+
+    private static boolean isOnlyKept(String key) {
+        return key.length() <= 255
+                && (OF_POSTGRES.contains(key) ? INERT : CUSTOM).matcher(key).matches();
     }
 
     /** What SET has added. */

@@ -222,7 +222,7 @@ final class SqlSession implements Session {
                 if (other.needsTransaction() && !amongSeveral) {
                     transaction.requireBlock("DECLARE CURSOR");
                 }
-                return other.delivery().apply(execute(other.query(), values));
+                return other.delivery().apply(other.query().undescribed(() -> execute(other.query(), values)));
             });
         }
         return guarded(() -> statement instanceof PreparedQuery query
@@ -374,6 +374,7 @@ final class SqlSession implements Session {
                     " cannot run inside a transaction block",
                     amongSeveral ? ": send it by itself" : "");
         }
+        settings.requireWritable(statement.tag());
         String sqlState = "00000";
         try {
             accounts.change(caller, statement.changes().apply(accounts::hash));
@@ -408,7 +409,7 @@ final class SqlSession implements Session {
 
     private Result discard(String what) {
         if (what.equals("ALL")) {
-            if (status() != Status.IDLE) {
+            if (status() != Status.IDLE || amongSeveral) {
                 throw ErrorCode.ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block");
             }
             deallocate(null);

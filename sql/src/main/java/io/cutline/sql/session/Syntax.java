@@ -44,6 +44,15 @@ final class Syntax {
         };
     }
 
+    /** One of these languages, in any encoding. No name stands for the server's own, which is C. */
+    static UnaryOperator<String> locale(String languages) {
+        return supported("((" + languages + ")(\\.[\\w-]+)?)?", null);
+    }
+
+    static String noTimeout(String value) {
+        return supported("0", null).apply(duration(value));
+    }
+
     /** Bare names are looked up in {@code public} and {@code pg_catalog}. A schema that does not exist adds nothing to that. */
     static String searchPath(String value) {
         Predicate<String> lists = schema -> SCHEMA.matcher(value)

@@ -1,7 +1,6 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
-import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.expr.value.Zones;
@@ -63,9 +62,7 @@ record ViewCommands(SqlService.Host host, Settings settings, Transaction transac
     }
 
     private void requireAllowed(String tag, Collection<String> names) {
-        if (settings.get(Setting.TRANSACTION_READ_ONLY).equals("on")) {
-            throw ErrorCode.READ_ONLY_TRANSACTION.error("cannot execute ", tag, " in a read-only transaction");
-        }
+        settings.requireWritable(tag);
         names.forEach(name -> host.caller().require(Right.ADMIN, name));
     }
 

@@ -16,6 +16,7 @@ import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,38 @@ class SessionTest extends OneSession {
         fails("SHOW enable_seqscan", ErrorCode.UNSUPPORTED);
         fails("SHOW block_size", ErrorCode.UNSUPPORTED);
         fails("SET array_nulls = off", ErrorCode.UNSUPPORTED);
+    }
+
+    @Test
+    void aValueThatWouldBeIgnoredIsRefused() {
+        for (String name : List.of("lc_numeric", "lc_monetary", "lc_time", "lc_messages")) {
+            fails("SET " + name + " = 'de_DE.UTF-8'", ErrorCode.UNSUPPORTED);
+            assertThat(run("SET " + name + " = 'C.UTF-8'; SHOW " + name)).endsWith("C.UTF-8");
+        }
+        for (String name : List.of("idle_in_transaction_session", "idle_session")) {
+            fails("SET " + name + "_timeout = '5s'", ErrorCode.UNSUPPORTED);
+            assertThat(run("SET " + name + "_timeout = '0s'")).containsOnly("SET");
+        }
+        fails("SET lc_monetary = 'en_US.UTF-8'", ErrorCode.UNSUPPORTED);
+        fails("BEGIN; SET transaction_timeout = '5s'", ErrorCode.UNDEFINED_SETTING);
+        run("ROLLBACK");
+        fails("SET lc_numerics = 'C'", ErrorCode.UNDEFINED_SETTING);
+        fails("SET enable_cache = off", ErrorCode.UNDEFINED_SETTING);
+        assertThat(run("SET lc_time = 'en_US.UTF-8'; SET enable_seqscan = off; SET app.tenant = 7"))
+                .containsOnly("SET");
+        assertThatThrownBy(() -> new Settings(Map.of("replication", "database")))
+                .hasMessageContaining("not supported");
+    }
+
+    @Test
+    void discardAllMustComeByItself() {
+        fails("SELECT 1; DISCARD ALL", ErrorCode.ACTIVE_TRANSACTION);
+    }
+
+    @Test
+    void aReadOnlySessionChangesNoUser() {
+        run("SET default_transaction_read_only = on");
+        fails("DROP USER ann", ErrorCode.READ_ONLY_TRANSACTION);
     }
 
     @Test

@@ -71,6 +71,10 @@ public final class JsonText {
 
     /** Where a path of names and places leads, or null. */
     public static String path(String json, SqlArray path) {
+        if (path.size() == 0) {
+            // PostgreSQL leaves the space before a scalar.
+            return read(json, parser -> parser.currentToken().isScalarValue()) ? json.stripTrailing() : json.strip();
+        }
         String part = json;
         for (int i = 0; i < path.size() && part != null; i++) {
             Effort.spend(part.length());
