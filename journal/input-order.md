@@ -29,4 +29,5 @@ One more kind came from reading: an aggregate's own arguments may hold a subquer
 A `DISTINCT` aggregate groups the rows by its arguments first, so the other calls were gathered in parts. They now take the keys too.
 
 **A wrong guess.** Elements from several unordered rows were to be kept together by each row's `_id`, or by the array itself. The first reads a column for every row,
-and the second compares a whole array for each element. They are ordered by their place alone, so those of two rows may interleave.
+and the second compares a whole array for each element. So they were ordered by their place alone, and those of two rows interleaved. That was a wrong answer, and
+[now they do take `_id`](bugs/111-sorted-input.md).

@@ -10,12 +10,33 @@ Found by a model's independent test of fd08bf64.
 
 **The test.** `RepeatedWorkTest` and `input-order.sql`.
 
-**The cost, and what is left.** No format changed. Such subqueries now cost a sort. Over a recursion, whose `LIMIT` is never sorted, they were not checked.
+**The cost, and what is left.** No format changed. Such subqueries now cost a sort.
 
-**Attacked.** A model's independent test found some 420 orders right, and one kind wrong, in a single run: a `LEFT JOIN LATERAL` over a recursion gives
-its matched rows first, so `LIMIT 3` over 12, 11, 10, … kept 10, 7 and 4. That is open, and has no test. `OrderFinder` is suspected.
+## Under a LIMIT over a recursion
 
-```sql
-WITH RECURSIVE t(a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1)  -- shortened from the statement that ran
-SELECT a, y FROM t LEFT JOIN LATERAL (SELECT (SELECT fee FROM f WHERE fee = a % 5) y WHERE a % 3 = 1) l ON true LIMIT 3
-```
+A model's independent test of that fix found some 420 orders right, and one kind wrong. A `LEFT JOIN LATERAL` over a recursion gave its matched rows first, so
+`LIMIT 3` over 12, 11, 10, … kept 10, 7 and 4. Any subquery over a recursion could do so.
+
+**The cause.** `OrderFinder` knew that the order was lost. But a `LIMIT` over a recursion is never sorted, since the rounds may be endless.
+
+| option | outcome |
+| --- | --- |
+| Sort anyway | Not built. Endless recursions that end today would hang |
+| Make the recursion the probing side of a stable join | Not built. A recursion of ten rows would read a whole index, and a spilled join reorders |
+| **Run those subqueries as a second run does, a few outer rows at a time** | Chosen. `ApplyOperator` now keeps the order. The binder notes such a `LIMIT`, and binds the statement again |
+
+That also ends "the first free number" of bug 161. The cost is the second run's bound of 5 million rows, and a sort in each round of any second run.
+
+## Elements of two rows interleaved (K19)
+
+`array_agg(e), count(DISTINCT e)` over `unnest(ARRAY[3, 1, 2])` of several rows gave 3, 3, 1, 1, 2, 2. Elements were sorted by their place alone where their rows had no
+order, or tied. Their rows now get keys that tell them apart: `_id`, a group's keys, or a number. The cost is that such a statement reads `_id`.
+Rows of a `FULL JOIN`, of `DISTINCT ON`, or of a `WITH` query that a second run holds get no more keys than before.
+
+## What a generator then found
+
+`RandomSequences` nests twenty forms that keep an order. Of 2,075 statements, 164 differed from PostgreSQL on fd08bf64, 22 after the fixes above, and none after these:
+- A window such as `lag(a) OVER ()` tells rows apart that tie, and a later sort chose another order for them. The window now counts its rows, and hands that on as the key.
+- A recursion that was used twice, or lay below a window, did not count as ordered.
+
+**The tests.** `SqlCasesTest.theOrderOfAnInputOutlastsRandomForms`, and the last twenty cases of `input-order.sql`, of which twelve differed on fd08bf64.

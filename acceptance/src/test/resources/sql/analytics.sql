@@ -57,3 +57,16 @@ error WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT max(n) FROM t) SELECT * 
 error WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n FROM sales LEFT JOIN t ON false) SELECT * FROM t
 error WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 0.5 FROM t) SELECT * FROM t
 error WITH RECURSIVE up (id) AS (SELECT id FROM makers UNION ALL SELECT 9 ORDER BY (SELECT max(id) FROM up)) SELECT * FROM up
+
+-- An array as an aggregate's key
+WITH RECURSIVE t (id, path) AS (SELECT 1, ARRAY[1] UNION ALL SELECT s.part, path || s.part FROM t JOIN parts s ON s.parent = t.id) SELECT string_agg(id::text, ',' ORDER BY path) FROM t
+SELECT country, array_agg(id ORDER BY paid, ARRAY[qty, -id] DESC) FILTER (WHERE id <> 3), string_agg(code, id::text ORDER BY ARRAY[-id]) FROM sales GROUP BY ROLLUP (country)
+SELECT id, (SELECT array_agg(s.id ORDER BY CASE WHEN s.id <> 2 THEN ARRAY[part, s.id] END NULLS FIRST) FROM sales s WHERE s.country = m.country) FROM makers m
+SELECT array_agg(g), array_agg(g ORDER BY ARRAY[g % 3, g]) FROM generate_series(9, 1, -1) g
+
+-- Recursive terms with INTERSECT, and with subqueries that need a round's rows twice
+WITH RECURSIVE t (id) AS (SELECT 1 UNION ALL (SELECT part FROM parts INTERSECT SELECT s.part FROM t JOIN parts s ON s.parent = t.id)) SELECT * FROM t
+WITH RECURSIVE t (id) AS (SELECT 1 UNION ALL (SELECT s.part FROM t JOIN parts s ON s.parent = t.id INTERSECT SELECT part FROM parts)) SELECT * FROM t
+error WITH RECURSIVE t (id) AS (SELECT 1 UNION ALL (SELECT part FROM parts EXCEPT SELECT s.part FROM t JOIN parts s ON s.parent = t.id)) SELECT * FROM t
+WITH RECURSIVE t (id) AS (SELECT 1 UNION ALL (SELECT s.part FROM t JOIN parts s ON s.parent = t.id WHERE s."size.mm" >= ALL (SELECT avg("size.mm") FROM parts w WHERE w.parent = t.id))) SELECT * FROM t
+WITH RECURSIVE t (id) AS (SELECT 1 UNION ALL (SELECT s.part FROM t, LATERAL (SELECT part FROM parts WHERE parent = t.id ORDER BY part LIMIT 1) s WHERE (SELECT count(*) FROM sales WHERE id < s.part) > 0)) SELECT * FROM t

@@ -59,3 +59,27 @@ SELECT id, array_agg(x), count(DISTINCT x) FROM makers, unnest(ARRAY[id, -1, id,
 SELECT array_agg(x) FROM unnest(ARRAY[1, 2, 3, 4]) x WHERE coalesce((SELECT 5 WHERE x % 2 = 0), 1) > 0
 SELECT array_agg(x) FROM unnest(ARRAY[1, 2, 3, 4]) x WHERE EXISTS (SELECT 1 FROM makers WHERE x % 2 = 0) OR x > 0
 SELECT * FROM (SELECT id, (SELECT max(id) FROM makers WHERE q.id % 2 = 0) FROM (SELECT * FROM sales ORDER BY id DESC) q LIMIT 3) top
+
+-- A LIMIT over a recursion, whose rounds may have no end
+WITH RECURSIVE t (a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1) SELECT a, y FROM t LEFT JOIN LATERAL (SELECT (SELECT label FROM parts WHERE id = a % 5) y WHERE a % 3 = 1) l ON true LIMIT 3
+WITH RECURSIVE t (a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1) SELECT a, (SELECT max(qty) FROM sales WHERE id = a) FROM t LIMIT 4
+WITH RECURSIVE t (a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1) SELECT a, (SELECT max(qty) FROM sales WHERE id = a) FROM t OFFSET 9
+WITH RECURSIVE t (a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1) SELECT a FROM t WHERE a % 4 = 0 OR EXISTS (SELECT FROM sales WHERE id = a) LIMIT 3
+WITH RECURSIVE t (a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1) SELECT a, id FROM t, LATERAL (SELECT id FROM sales WHERE id < a - 8 ORDER BY id DESC) s LIMIT 6
+WITH RECURSIVE t (a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1) SELECT a, id FROM t LEFT JOIN LATERAL (SELECT id FROM sales WHERE id > a ORDER BY price, id) s ON id <> 7 LIMIT 17
+WITH RECURSIVE t (a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1) SELECT a, g FROM t LEFT JOIN generate_series(a, 9) g ON true LIMIT 8
+WITH RECURSIVE t (a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1), u AS (SELECT a, (SELECT label FROM parts WHERE id = a) FROM t) SELECT array_agg(a) FROM (SELECT * FROM u LIMIT 9) q
+WITH RECURSIVE t (a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1) SELECT a, (SELECT count(*) FROM t o WHERE o.a = t.a + 5) FROM t LIMIT 3
+WITH RECURSIVE t (a) AS (SELECT 12 UNION SELECT a - 1 FROM t WHERE a > 1) SELECT a, (SELECT label FROM parts WHERE id = a) FROM t UNION ALL SELECT 0, 'last' LIMIT 10
+WITH RECURSIVE t (a) AS (SELECT 0 UNION ALL SELECT a + 1 FROM t) SELECT a FROM t WHERE NOT EXISTS (SELECT FROM sales WHERE id = a) LIMIT 1
+WITH RECURSIVE t (a) AS (SELECT 0 UNION ALL SELECT a + 1 FROM t) SELECT a FROM t WHERE a NOT IN (SELECT id FROM makers) LIMIT 3
+WITH RECURSIVE t (a) AS (SELECT 0 UNION ALL SELECT a + 1 FROM t) SELECT a, (SELECT count(*) FROM sales WHERE qty > a) FROM t LIMIT 12
+
+-- What stems from one row stays together, also where the rows have no order, or tie
+SELECT array_agg(e), count(DISTINCT e) FROM makers, unnest(ARRAY[3 + 0 * id, 1, 2]) e
+SELECT array_agg((SELECT label FROM parts p WHERE p.id = e)) FROM makers m, unnest(ARRAY[3 + 0 * m.id, 9, 2]) e
+SELECT array_agg(p.id) FROM makers m, LATERAL (SELECT id FROM parts WHERE id < m.id + 9 ORDER BY id DESC) p
+SELECT array_agg(e), count(DISTINCT e) FROM (SELECT country FROM makers ORDER BY country) m, unnest(ARRAY[country, '-']) e
+SELECT array_agg(e), count(DISTINCT e) FROM (SELECT country FROM makers ORDER BY country LIMIT 4) m, unnest(ARRAY[country, '-']) e
+SELECT array_agg(e), count(DISTINCT e) FROM (SELECT count(*) AS n FROM makers GROUP BY country) m, unnest(ARRAY[0 * n, 7]) e
+SELECT id, ARRAY(SELECT e FROM sales s, unnest(ARRAY[1 + 0 * s.id, 2]) e WHERE s.country = m.country LIMIT 3) FROM makers m

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,22 @@ class SqlCasesTest {
     @Test
     void dashboardsAndTheCatalog(Twins twins) throws SQLException {
         run("tables", List.of("dashboards", "catalog"), Layout.ORDINARY, twins);
+    }
+
+    @Test
+    void theOrderOfAnInputOutlastsRandomForms(Twins twins) throws SQLException {
+        twins.load(Fixture.tables(twins.postgres(), Resources.read("sql/tables.sql")), Layout.ORDINARY);
+        Dice.seeds().forEach(seed -> compareSequences(seed, 600, twins));
+    }
+
+    /** The twins must hold {@code tables.sql}. */
+    static void compareSequences(long seed, int count, Twins twins) {
+        Dice dice = new Dice(seed);
+        List<Query> queries =
+                Stream.generate(() -> RandomSequences.next(dice)).limit(count).toList();
+        new Report("ordered inputs, seed " + seed, twins.compare(queries))
+                .expect(Verdict.WRONG, 0)
+                .expect(Verdict.SAME_ROWS, count);
     }
 
     @Test

@@ -2,8 +2,10 @@ package io.cutline.exec.operator;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.Memory;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
@@ -14,9 +16,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * Runs a subquery for the distinct values of the rows that reach it, and joins what it gives to those rows.
+ * Runs a subquery for the distinct values of the rows that reach it, and joins what it gives to those rows. They stay in their
+ * order, and so do the subquery's rows for each.
  *
  * <p>It tries many values at once, as a join. A join that succeeds is right, but one that fails may have computed too much. So the
  * values are then halved, until each is run by itself. Only such a run can fail the query, and a few dozen find the one that does.
@@ -92,11 +96,13 @@ public final class ApplyOperator implements Sink {
         for (int i = 0; i < reaching.length; i++) {
             numbers[reaching[i]] = found[i];
         }
+        List<Type> placedTypes = Lists.concat(numberedTypes, List.of(Type.BIGINT));
         try (HashBuilder results =
-                new HashBuilder(numberedTypes, List.of(new BuildKey(call.types().size(), false)), context)) {
-            run(columns(distinct.rows(), 0, call.variables().size()), 0, distinct.size(), new Branch(results));
+                new HashBuilder(placedTypes, List.of(new BuildKey(call.types().size(), false)), context)) {
+            Sink placing = some -> results.accept(placed(some, results.rowCount()));
+            run(columns(distinct.rows(), 0, call.variables().size()), 0, distinct.size(), placing);
             results.finish();
-            join(numbered(columns(rows, 0, width), numbers), results.table());
+            join(placed(numbered(columns(rows, 0, width), numbers), 0), results.table());
         }
         waitingMemory.set(0);
     }
@@ -137,14 +143,18 @@ public final class ApplyOperator implements Sink {
         List<Type> joined = Lists.concat(types, call.types());
         var kind = call.kind() == Plan.Apply.Use.INNER ? Plan.Join.Kind.INNER : Plan.Join.Kind.LEFT;
         List<Expr> withoutNumbers = IntStream.range(0, joined.size())
-                .filter(column -> column != width)
+                .filter(column -> column < width || column >= types.size())
                 .<Expr>mapToObj(column -> new Expr.Ref(column, joined.get(column)))
                 .toList();
+        List<Type> all = Lists.concat(joined, List.of(Type.INTEGER, Type.BIGINT));
+        List<SortKey> byPlaces =
+                List.of(new SortKey(types.size() - 1, false, false), new SortKey(all.size() - 1, false, false));
         try (Memory memory = context.memory().part()) {
             Sink join = new Context(memory, context.checkpoint(), _ -> results, context.spill())
                     .open(
                             List.of(
                                     new Step.Probe(0, false, kind, types, List.of(width), Expr.TRUE),
+                                    new Step.Sort(all, byPlaces, Step.ALL),
                                     new Step.Project(withoutNumbers)),
                             out);
             context.emit(rows, join);
@@ -154,6 +164,12 @@ public final class ApplyOperator implements Sink {
 
     private static Batch columns(Batch rows, int from, int to) {
         return new Batch(rows.rows(), rows.columns().subList(from, to));
+    }
+
+    /** With a column that counts them, from this place on. */
+    private static Batch placed(Batch rows, long first) {
+        long[] places = LongStream.range(first, first + rows.rows()).toArray();
+        return Batches.beside(rows, new Batch(rows.rows(), List.of(new LongVector(Type.BIGINT, places, null))));
     }
 
     private static Batch numbered(Batch rows, int[] numbers) {

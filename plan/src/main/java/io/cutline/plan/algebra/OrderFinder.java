@@ -1,18 +1,18 @@
 package io.cutline.plan.algebra;
 
+import io.cutline.core.data.Table;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.WindowCall;
-import io.cutline.core.expr.WindowCall.Bound;
-import io.cutline.core.expr.WindowCall.Frame;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Finds an {@link Ordering}. It copies the operators that must pass the keys on, and those are all repeatable. */
 final class OrderFinder {
@@ -22,8 +22,23 @@ final class OrderFinder {
     private final Workspace workspace;
     private final IdentityHashMap<Node, Ordering> found = new IdentityHashMap<>();
 
-    OrderFinder(Workspace workspace) {
+    private final boolean roundsAreWhole;
+
+    /** Whether its keys also tell apart the rows that tie, or have no order. */
+    private final boolean breaksTies;
+
+    private final OrderFinder tieBreaker;
+
+    /** @param roundsAreWhole false unless nothing will be sorted by the answer, since a recursion may have no end */
+    OrderFinder(Workspace workspace, boolean roundsAreWhole) {
+        this(workspace, roundsAreWhole, false);
+    }
+
+    private OrderFinder(Workspace workspace, boolean roundsAreWhole, boolean breaksTies) {
         this.workspace = workspace;
+        this.roundsAreWhole = roundsAreWhole;
+        this.breaksTies = breaksTies;
+        tieBreaker = breaksTies ? this : new OrderFinder(workspace, roundsAreWhole, true);
     }
 
     Ordering find(Node node) {
@@ -42,14 +57,19 @@ final class OrderFinder {
 
     private Ordering search(Node node) {
         return switch (node) {
+            case Node.Scan scan when breaksTies -> new Ordering(scan, ascending(keyOf(scan)), false, true);
+            case Node.Aggregate groups
+            when breaksTies && !groups.groupBy().isEmpty() ->
+                new Ordering(groups, ascending(groups.groupBy()), false, true);
+            case Node.Sort sort when breaksTies && sort.partition().isEmpty() -> withoutTies(sort);
             case Node.Scan _, Node.WorkTable _, Node.Given _ -> none(node, false);
             case Node.Held held -> new Ordering(held, held.order(), held.inOrder(), false);
             case Node.Apply apply -> applied(apply);
             case Node.Aggregate groups -> none(node, groups.groupBy().isEmpty());
             case Node.Values values -> listed(values);
             case Node.Sort sort -> sorted(sort);
-            case Node.Window window -> workspace.passedOrder(window).orElseGet(() -> arranged(window));
-            case Node.Recursive _ -> asTheyArrive(node, false);
+            case Node.Window window -> windowed(window);
+            case Node.Recursive _ -> asTheyArrive(node, roundsAreWhole);
             case Node.Filter(Node input, Expr condition) -> above(input, rows -> new Node.Filter(rows, condition));
             case Node.Gate(Node input, Node reached) -> above(input, rows -> new Node.Gate(rows, reached));
             case Node.Project project -> projected(project);
@@ -65,6 +85,45 @@ final class OrderFinder {
 
     private static List<SortKey> ascending(List<Ref> columns) {
         return Lists.map(columns, column -> new SortKey(column.index(), false, false));
+    }
+
+    private static List<Ref> keyOf(Node.Scan scan) {
+        return IntStream.range(0, scan.fields().size())
+                .filter(i -> scan.fields().get(i).isId()
+                        || scan.fields()
+                                .get(i)
+                                .field()
+                                .filter(Table::isPosition)
+                                .isPresent())
+                .mapToObj(scan.columns()::get)
+                .toList();
+    }
+
+    /** The order of rows that each give several, by keys that keep together what stems from one. */
+    private Ordering apart(Node node) {
+        Ordering plain = find(node);
+        if (breaksTies || (plain.whole() && plain.keys().isEmpty())) {
+            return plain;
+        }
+        Ordering strict = tieBreaker.find(node);
+        return strict.keys().size() < plain.keys().size()
+                ? plain
+                : new Ordering(strict.rows(), strict.keys(), plain.whole(), plain.kept());
+    }
+
+    private Ordering withoutTies(Node.Sort sort) {
+        if (sort.dropsRows()) {
+            Ref number = workspace.fresh(Type.BIGINT);
+            return sort.keys().isEmpty()
+                    ? asTheyArrive(sort, false)
+                    : numbered(sort, WindowCall.Kind.ROW_NUMBER, sort.keys(), number, true, true);
+        }
+        Ordering input = find(sort.input());
+        List<Integer> sortedBy = Lists.map(sort.keys(), SortKey::column);
+        List<SortKey> keys =
+                Lists.concat(sort.keys(), Lists.filter(input.keys(), key -> !sortedBy.contains(key.column())));
+        return new Ordering(
+                new Node.Sort(input.rows(), List.of(), keys, sort.offset(), sort.limit()), keys, true, true);
     }
 
     private Ordering above(Node input, UnaryOperator<Node> operator) {
@@ -96,22 +155,48 @@ final class OrderFinder {
         return input.keys().isEmpty() ? none(sort, input.whole()) : asTheyArrive(sort, input.whole());
     }
 
+    private Ordering windowed(Node.Window window) {
+        Ordering order = workspace.passedOrder(window).map(this::passed).orElseGet(() -> arranged(window));
+        return breaksTies
+                ? numbered(
+                        window,
+                        WindowCall.Kind.ROW_NUMBER,
+                        order.keys(),
+                        workspace.fresh(Type.BIGINT),
+                        order.whole(),
+                        order.kept())
+                : order;
+    }
+
+    private Ordering passed(Workspace.PassedOrder passed) {
+        Ordering order = passed.order();
+        boolean whole = order.whole() || (roundsAreWhole && find(passed.input()).whole());
+        return new Ordering(order.rows(), order.keys(), whole, order.kept());
+    }
+
     private Ordering arranged(Node.Window window) {
         List<SortKey> keys = Lists.concat(ascending(window.partition()), window.order());
         return new Ordering(window, keys, false, !workspace.isCorrelated(window));
     }
 
     private Ordering asTheyArrive(Node rows, boolean whole) {
-        return numbered(rows, List.of(), workspace.freshArrival(), whole, !workspace.isCorrelated(rows));
+        return numbered(
+                rows,
+                WindowCall.Kind.ROW_NUMBER,
+                List.of(),
+                workspace.freshArrival(),
+                whole,
+                !workspace.isCorrelated(rows));
     }
 
-    static Ordering numbered(Node rows, List<SortKey> keys, Ref number, boolean whole, boolean kept) {
-        Bound current = new Bound(Bound.Side.CURRENT_ROW, List.of());
-        Frame frame = new Frame(Frame.Unit.ROWS, current, current, Frame.Exclusion.NONE);
-        var call = new WindowCall(WindowCall.Kind.ROW_NUMBER, Type.BIGINT, List.of(), Optional.empty(), frame);
+    static Ordering numbered(
+            Node rows, WindowCall.Kind kind, List<SortKey> keys, Ref number, boolean whole, boolean kept) {
         List<Ref> results = List.of(number);
         return new Ordering(
-                new Node.Window(rows, List.of(), keys, List.of(call), results), ascending(results), whole, kept);
+                new Node.Window(rows, List.of(), keys, List.of(Ordering.ranking(kind)), results),
+                ascending(results),
+                whole,
+                kept);
     }
 
     private Ordering projected(Node.Project project) {
@@ -129,16 +214,17 @@ final class OrderFinder {
     }
 
     private Ordering expanded(Node.Expand expand) {
-        Ordering order = above(expand.input(), rows -> new Node.Expand(rows, expand.calls(), expand.results()));
+        Ordering order = apart(expand.input());
         List<SortKey> keys =
                 Lists.concat(order.keys(), ascending(List.of(expand.results().getLast())));
-        return new Ordering(order.rows(), keys, order.whole(), order.kept());
+        Node rows = new Node.Expand(order.rows(), expand.calls(), expand.results());
+        return new Ordering(rows, keys, order.whole(), order.kept());
     }
 
     /** As a nested loop gives them. PostgreSQL is sure to run one only for a subquery or for LATERAL. */
     private Ordering joined(Node.Join join) {
-        Ordering left = find(join.left());
         Optional<List<SortKey>> lateral = workspace.lateralOrder(join);
+        Ordering left = lateral.orElse(List.of()).isEmpty() ? find(join.left()) : apart(join.left());
         boolean subquery =
                 join.kind() == Kind.SEMI || join.kind() == Kind.ANTI || join.right() instanceof Node.Aggregate;
         Ordering right = subquery || lateral.isPresent()
@@ -164,9 +250,9 @@ final class OrderFinder {
     }
 
     private Ordering applied(Node.Apply apply) {
-        Ordering outer = find(apply.input());
-        Node rows = apply.withInputs(_ -> outer.rows());
         Optional<List<SortKey>> lateral = workspace.lateralOrder(apply);
+        Ordering outer = lateral.orElse(List.of()).isEmpty() ? find(apply.input()) : apart(apply.input());
+        Node rows = apply.withInputs(_ -> outer.rows());
         lateral.ifPresent(keys -> workspace.noteLateralOrder(rows, keys));
         return new Ordering(rows, Lists.concat(outer.keys(), lateral.orElse(List.of())), outer.whole(), false);
     }

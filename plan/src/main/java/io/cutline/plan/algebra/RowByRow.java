@@ -6,6 +6,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Apply.Use;
 import java.util.ArrayList;
@@ -16,10 +17,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Plans a subquery so that it runs only for the rows that reach it, as a {@link Node.Apply}. A join is faster, but computes more, and
  * so may fail on a value that the statement never asked for. This is for the second run of a statement that has failed on a value.
+ * It also keeps the order of the outer rows, and needs no copy of them.
  */
 final class RowByRow {
     /** A subquery that is joined to some outer rows in the ordinary way, and its values over the result. */
@@ -38,7 +41,7 @@ final class RowByRow {
     }
 
     /** A join whose right side reads the left's columns. */
-    Node lateral(boolean keepsUnmatched, Node left, Node right) {
+    Node.Apply lateral(boolean keepsUnmatched, Node left, Node right) {
         return apply(
                 keepsUnmatched ? Use.LEFT : Use.INNER,
                 left,
@@ -48,6 +51,31 @@ final class RowByRow {
                         new Decorrelator(workspace, outer).open(right).joinedTo(Plan.Join.Kind.INNER, outer),
                         right.columns()),
                 right.columns());
+    }
+
+    /** The same, with the rows for each outer row in this order of its results. */
+    static Node.Apply sorted(Node.Apply apply, List<SortKey> keys) {
+        if (keys.isEmpty()) {
+            return apply;
+        }
+        List<Integer> results = Lists.map(apply.results(), Ref::index);
+        UnaryOperator<Node> sort = rows -> new Node.Sort(
+                rows,
+                List.of(),
+                Lists.map(
+                        keys,
+                        key -> key.moved(result ->
+                                rows.columns().get(results.indexOf(result)).index())),
+                Node.NO_LIMIT,
+                Node.NO_LIMIT);
+        Node.Apply.Call call = apply.call();
+        var sorted = new Node.Apply.Call(
+                call.kind(),
+                call.variables(),
+                sort.apply(call.forOne()),
+                call.forMany().map(sort),
+                call.isRepeatable());
+        return new Node.Apply(apply.input(), apply.reached(), apply.values(), apply.results(), sorted);
     }
 
     /** As in PostgreSQL, the subqueries of a condition that read only the left side of a lateral join are tested before its right side runs. */
@@ -103,7 +131,8 @@ final class RowByRow {
         if (workspace.isRepeatable(rows)) {
             return rows;
         }
-        Ordering order = Ordering.of(workspace, rows);
+        // Rows that are held have an end.
+        Ordering order = new OrderFinder(workspace, true).find(rows);
         Node held = new Node.Held(order.rows(), outerVariables(rows), order.keys(), order.whole());
         return new Node.Project(held, rows.columns(), List.copyOf(rows.columns()));
     }

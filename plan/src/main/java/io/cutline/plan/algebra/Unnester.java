@@ -6,6 +6,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
 import io.cutline.plan.algebra.Decorrelator.Keyed;
 import io.cutline.plan.algebra.Decorrelator.Opened;
 import io.cutline.plan.logical.Plan.Join.Kind;
@@ -88,6 +89,13 @@ public final class Unnester {
         Node inner = order.map(Ordering::rows).orElse(right);
         if (lateral) {
             workspace.noteLateral(right);
+        }
+        if (lateral && workspace.keepsOrderOf(left)) {
+            List<SortKey> keys = order.orElseThrow().keys();
+            Node rows = filter(workspace, inner, condition);
+            Node joined = RowByRow.sorted(new RowByRow(workspace).lateral(kind == Kind.LEFT, left, rows), keys);
+            workspace.noteLateralOrder(joined, keys);
+            return joined;
         }
         if (workspace.isRowByRow() && (lateral || (kind != Kind.INNER && workspace.hasSubquery(condition)))) {
             inner = new RowByRow(workspace).stableApartFrom(Terms.variables(left.columns()), inner);
@@ -176,7 +184,7 @@ public final class Unnester {
                 return earlier.values();
             }
         }
-        List<Expr> values = workspace.isRowByRow() ? apply(whole) : join(whole);
+        List<Expr> values = workspace.isRowByRow() || workspace.keepsOrderOf(base) ? apply(whole) : join(whole);
         joined.add(new Joined(whole, guards, values));
         return values;
     }
@@ -221,7 +229,10 @@ public final class Unnester {
             return;
         }
         Kind kind = wanted ? Kind.SEMI : Kind.ANTI;
-        if (workspace.isRowByRow()) {
+        if (workspace.keepsOrderOf(base)) {
+            filterByValue(condition, wanted);
+            return;
+        } else if (workspace.isRowByRow()) {
             harmlessJoin(condition, wanted)
                     .ifPresentOrElse(rows -> node = rows.joinedTo(kind, node), () -> filterByValue(condition, wanted));
             return;

@@ -29,6 +29,7 @@ public final class Workspace {
 
     private final MemoryAccount memory;
     private final boolean rowByRow;
+    private final boolean inOrder;
     private final List<Node> laterals = new ArrayList<>();
     private final Map<Integer, Subquery> subqueries = new HashMap<>();
     private final IdentityHashMap<Node, int[]> reads = new IdentityHashMap<>();
@@ -36,20 +37,40 @@ public final class Workspace {
     private final IdentityHashMap<Node, Boolean> repeatable = new IdentityHashMap<>();
     private final Set<Node> pinned = Collections.newSetFromMap(new IdentityHashMap<>());
     private final IdentityHashMap<Node, List<SortKey>> lateralOrders = new IdentityHashMap<>();
-    private final IdentityHashMap<Node, Ordering> passedOrders = new IdentityHashMap<>();
+    private final IdentityHashMap<Node, PassedOrder> passedOrders = new IdentityHashMap<>();
     private final BitSet arrivals = new BitSet();
     private int variables;
     private int literals;
     private long outerReads;
+    private boolean lostRounds;
 
-    /** @param rowByRow whether subqueries are to run only for the rows that reach them, and not as joins */
-    public Workspace(MemoryAccount memory, boolean rowByRow) {
+    /**
+     * @param rowByRow whether subqueries are to run only for the rows that reach them, and not as joins
+     * @param inOrder whether those over ordered rows are to run so, which keeps the order without a sort
+     */
+    public Workspace(MemoryAccount memory, boolean rowByRow, boolean inOrder) {
+        this.inOrder = inOrder;
         this.memory = memory;
         this.rowByRow = rowByRow;
     }
 
     boolean isRowByRow() {
         return rowByRow;
+    }
+
+    /** Whether the subqueries over these rows must hand them on in their order, as they come. */
+    boolean keepsOrderOf(Node rows) {
+        return inOrder && Ordering.withRounds(this, rows).isPresent();
+    }
+
+    /** Notes a LIMIT or OFFSET over rows that are not sorted for it. If they stem from a recursion they cannot be, since it may be endless. */
+    public void noteUnsortedCut(Node rows) {
+        lostRounds |= Ordering.withRounds(this, rows).filter(Ordering::isLost).isPresent();
+    }
+
+    /** Once the statement is bound: whether it must be bound again, with {@code inOrder}. */
+    public boolean needsOrderKept() {
+        return lostRounds && !inOrder;
     }
 
     void noteLateral(Node subquery) {
@@ -179,12 +200,14 @@ public final class Workspace {
         return arrivals.get(variable.index());
     }
 
-    /** Says that a window sorts nothing, and has the columns of this order of its input. */
-    public void notePassedOrder(Node window, Ordering input) {
-        passedOrders.put(window, new Ordering(window, input.keys(), input.whole(), input.kept()));
+    record PassedOrder(Node input, Ordering order) {}
+
+    /** Says that a window, which is the order's rows, sorts nothing, and so hands on the order of this input. */
+    public void notePassedOrder(Node input, Ordering order) {
+        passedOrders.put(order.rows(), new PassedOrder(input, order));
     }
 
-    Optional<Ordering> passedOrder(Node window) {
+    Optional<PassedOrder> passedOrder(Node window) {
         return Optional.ofNullable(passedOrders.get(window));
     }
 
@@ -209,7 +232,7 @@ public final class Workspace {
 
     /** Gives a tree for these rows, all of whose uses see the same ones, wherever in the statement they are. */
     public Node pinned(Node rows) {
-        if (rowByRow) {
+        if (rowByRow || (inOrder && !isCorrelated(rows))) {
             return new RowByRow(this).stable(rows);
         }
         pin(rows);
@@ -228,7 +251,7 @@ public final class Workspace {
     }
 
     /** The variables of enclosing queries that a tree reads. */
-    BitSet reads(Node node) {
+    public BitSet reads(Node node) {
         BitSet read = new BitSet();
         for (int variable : listOfReads(node)) {
             read.set(variable);

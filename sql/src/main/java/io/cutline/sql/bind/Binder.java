@@ -65,10 +65,10 @@ public final class Binder {
             BaseTables tables,
             List<Type> parameters,
             Zone zone,
-            boolean rowByRow,
+            Workspace workspace,
             MemoryAccount memory) {
         this.memory = memory;
-        this.workspace = new Workspace(memory, rowByRow);
+        this.workspace = workspace;
         this.catalog = new CatalogBinder(this, name -> tables.find(name, state));
         this.state = state;
         this.views = new ViewBinder(this, state, memory);
@@ -91,8 +91,16 @@ public final class Binder {
             BaseTables tables,
             boolean rowByRow,
             MemoryAccount memory) {
-        Binder binder = new Binder(query, state, tables, parameters, zone, rowByRow, memory);
-        Output output = binder.finish(new QueryBinder(binder).query(query, Scope.OUTERMOST, Reader.CLIENT));
+        Workspace first = new Workspace(memory, rowByRow, false);
+        Bound bound = bind(new Binder(query, state, tables, parameters, zone, first, memory));
+        return first.needsOrderKept()
+                ? bind(new Binder(
+                        query, state, tables, parameters, zone, new Workspace(memory, rowByRow, true), memory))
+                : bound;
+    }
+
+    private static Bound bind(Binder binder) {
+        Output output = binder.finish(new QueryBinder(binder).query(binder.outermost, Scope.OUTERMOST, Reader.CLIENT));
         Node rows = output.rows();
         List<Column> columns = IntStream.range(0, output.names().size())
                 .mapToObj(i ->
@@ -116,7 +124,8 @@ public final class Binder {
     /** Checks a view's query, and notes what it means here and now. */
     public static SavedView define(
             Statement.CreateView create, Zone zone, ClusterState state, BaseTables tables, MemoryAccount memory) {
-        return new Binder(create.query(), state, tables, List.of(), zone, false, memory).views.define(create, zone);
+        Workspace workspace = new Workspace(memory, false, false);
+        return new Binder(create.query(), state, tables, List.of(), zone, workspace, memory).views.define(create, zone);
     }
 
     Typing typing() {
@@ -202,6 +211,10 @@ public final class Binder {
 
     boolean isRead(Node.WorkTable table) {
         return workTablesRead.get(table.id());
+    }
+
+    boolean readsWorkTable(Node rows) {
+        return workspace.reads(rows).intersects(workTablesRead);
     }
 
     Expr now() {

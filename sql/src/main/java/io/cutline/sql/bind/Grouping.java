@@ -51,6 +51,12 @@ final class Grouping {
                     && function.order().isEmpty();
         }
 
+        boolean sortsInput() {
+            return function.order().stream()
+                    .anyMatch(key ->
+                            !Ordering.isScalar(function.args().get(key.column()).type()));
+        }
+
         Measure inOrder(Ordering order) {
             if (!followsInput()) {
                 return this;
@@ -216,21 +222,38 @@ final class Grouping {
         Projection inputs = new Projection(workspace);
         List<Ref> groupBy = List.copyOf(keys.values());
         keys.forEach(inputs::put);
-        List<AggregateCall> calls = Lists.map(
+        List<AggregateCall> written = Lists.map(
                 List.copyOf(measures.keySet()),
                 measure -> call(order.map(measure::inOrder).orElse(measure), inputs));
         List<Ref> results = List.copyOf(measures.values());
         Node input = inputs.over(order.map(Ordering::rows).orElse(rows));
+        List<AggregateCall> calls = new ArrayList<>();
+        for (AggregateCall call : written) {
+            // The keys are gathered in arrays too.
+            List<SortKey> byVariable = Lists.map(call.order(), key -> key.moved(call.args()::get));
+            Ordering scalar = new Ordering(input, byVariable, false, false).byScalars(workspace);
+            calls.add(
+                    scalar.keys().equals(byVariable)
+                            ? call
+                            : orderedBy(scalar.keys().getFirst(), call));
+            input = scalar.rows();
+        }
         return groupingSets.size() == 1 && masks.isEmpty()
                 ? new Node.Aggregate(input, groupBy, calls, results)
                 : new GroupingSets(workspace, groupingSets, masks).aggregate(input, keys, calls, results);
+    }
+
+    private static AggregateCall orderedBy(SortKey key, AggregateCall call) {
+        List<Integer> args = List.of(call.args().getFirst(), key.column());
+        return new AggregateCall(
+                call.kind(), call.type(), args, call.distinct(), call.filter(), false, List.of(key.moved(_ -> 1)));
     }
 
     /** A group's rows may be gathered in parts, which only keys put together again. Each value under a DISTINCT makes a part. */
     private boolean needsKeys(Ordering order) {
         return order.isLost()
                 || (order.whole() && !keys.isEmpty())
-                || measures.keySet().stream().anyMatch(Measure::distinct);
+                || measures.keySet().stream().anyMatch(measure -> measure.distinct() || measure.sortsInput());
     }
 
     private AggregateCall call(Measure measure, Projection inputs) {
@@ -315,7 +338,8 @@ final class Grouping {
                 field -> field.hidden()
                         && (field.name().equals(Column.ID.name())
                                 || field.name().endsWith(Table.POSITION)));
-        if (ids.isEmpty()
+        // Under the alias of a join, one side's key says nothing of the other side.
+        if (ids.stream().noneMatch(Field::marksRow)
                 || !ids.stream().allMatch(id -> groupingSets.stream().allMatch(set -> set.contains(id.value())))) {
             throw ungrouped("column \"" + table + "." + read.name() + '"', at);
         }

@@ -33,8 +33,8 @@ final class OrderedAggregates {
 
     /** Gathers the first of these values. The others are the order's keys. */
     static Typing.Aggregate gathering(List<Expr> args, List<SortKey> order) {
-        List<Type> arrays = Lists.map(args, arg -> arg.type().array());
-        return new Typing.Aggregate(AggregateCall.Kind.ARRAY_AGG, arrays.getFirst(), args, order);
+        return new Typing.Aggregate(
+                AggregateCall.Kind.ARRAY_AGG, args.getFirst().type().array(), args, order);
     }
 
     /** Empty for any other aggregate. */

@@ -241,6 +241,11 @@ final class QueryBinder {
                 ? left
                 : computed(left, typed.getFirst());
         Node second = computed(right, typed.getLast());
+        if (operator == SetOperator.INTERSECT && binder.readsWorkTable(second)) {
+            // A recursion's own rows cannot be those that a semi join only looks for.
+            Expr same = Exprs.and(Terms.same(first.columns(), second.columns()));
+            return workspace.project(new Node.Join(Kind.INNER, first, second.distinct(), same), first.columns());
+        }
         if (operator == SetOperator.INTERSECT || operator == SetOperator.EXCEPT) {
             Kind kind = operator == SetOperator.INTERSECT ? Kind.SEMI : Kind.ANTI;
             return new Node.Join(kind, first, second, Exprs.and(Terms.same(first.columns(), second.columns())));

@@ -310,6 +310,9 @@ final class SelectBinder {
         if (orderBy.isEmpty() && implied.isEmpty() && !query.isOrderedOrCut()) {
             return new Output(rows, names, selected, objects);
         }
+        if (orderBy.isEmpty() && implied.isEmpty()) {
+            workspace.noteUnsortedCut(rows);
+        }
         Projection columns = carrying(rows, selected);
         List<SortKey> keys =
                 computed(implied.map(order -> order.keysAmong(values)).orElse(orderBy), columns);

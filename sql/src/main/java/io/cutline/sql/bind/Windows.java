@@ -1,6 +1,7 @@
 package io.cutline.sql.bind;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
@@ -143,6 +144,14 @@ final class Windows {
             arranged.computeIfAbsent(arrangement, _ -> new LinkedHashMap<>())
                     .put(result, (follows ? use.byRows() : use.call()).moved(variable));
         });
+        boolean sorts = uses.keySet().stream()
+                .anyMatch(use -> !use.partition().isEmpty() || !use.order().isEmpty());
+        List<SortKey> passedKeys = given.map(Ordering::keys).orElse(List.of());
+        if (!sorts && !passedKeys.isEmpty() && uses.keySet().stream().anyMatch(Use::followsInput)) {
+            // The results show in which order the rows that tie came, so a later sort must not choose another.
+            passedKeys =
+                    counting(arranged.get(new Arrangement(List.of(), implied.isPresent() ? passedKeys : List.of())));
+        }
         Node computed = columns.over(source);
         for (var each : arranged.entrySet()) {
             computed = new Node.Window(
@@ -152,11 +161,17 @@ final class Windows {
                     List.copyOf(each.getValue().values()),
                     List.copyOf(each.getValue().keySet()));
         }
-        boolean sorts = uses.keySet().stream()
-                .anyMatch(use -> !use.partition().isEmpty() || !use.order().isEmpty());
         if (!sorts) {
-            workspace.notePassedOrder(computed, given.orElseThrow());
+            Ordering order = given.orElseThrow();
+            workspace.notePassedOrder(rows, new Ordering(computed, passedKeys, order.whole(), order.kept()));
         }
         return computed;
+    }
+
+    /** Adds a call that counts the rows as these calls see them, and gives it as a key. */
+    private List<SortKey> counting(Map<Ref, WindowCall> calls) {
+        Ref number = workspace.fresh(Type.BIGINT);
+        calls.put(number, Ordering.ranking(WindowCall.Kind.ROW_NUMBER));
+        return List.of(new SortKey(number.index(), false, false));
     }
 }

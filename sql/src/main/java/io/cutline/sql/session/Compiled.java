@@ -1,5 +1,6 @@
 package io.cutline.sql.session;
 
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
@@ -100,7 +101,16 @@ record Compiled(
         if (read.mode() == Statement.Mode.EXPLAIN_ANALYZE && !bound.effects().isEmpty()) {
             throw ErrorCode.UNSUPPORTED.error("EXPLAIN ANALYZE of pg_cancel_backend or set_config is not supported");
         }
-        Plan plan = LogicalPlanner.plan(bound.rows());
+        Plan plan;
+        try {
+            plan = LogicalPlanner.plan(bound.rows());
+        } catch (CutlineException e) {
+            if (rowByRow || e.code() != ErrorCode.UNSUPPORTED) {
+                throw e;
+            }
+            // As joins, the subqueries of a recursive term may need one round's rows twice.
+            return of(tokens, declared, zone, state, tables, true, memory);
+        }
         PlanSize size = PlanSize.of(plan, List.of());
         // The catalog's rows are constants of the plan's own. The names are written out for a client.
         long bytes = (bound.readsCatalog() ? size.decodedBytes() : size.heapBytes())
