@@ -51,6 +51,8 @@ An independent check found five files that still loaded wrongly in silence. No r
 
 Asking about every file of only text would be exact, and would refuse most clean ones.
 
+[A later round](bugs/130-load-doubles-drops-or-changes-rows.md) asks about most of what these still miss.
+
 ## The fine print at 10d010e9
 
 Every cell of a column is seen before the column gets its type. An empty cell is missing, and `""` is an empty string. A row with nothing in it is passed over, unless the file has one column.

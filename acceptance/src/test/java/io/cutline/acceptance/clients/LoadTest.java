@@ -148,7 +148,8 @@ class LoadTest {
                 9007199254740993.0,-0.0
                 """);
 
-        Program run = load("digits", file, cluster.node(0).http());
+        assertThat(load("digits", file, cluster.node(0).http()).output()).contains("nothing was loaded", "--round 'd'");
+        Program run = load("digits", file, cluster.node(0).http(), "--round", "d");
 
         assertThat(run.output()).contains("line 3: ", "2 rows loaded, 0 there already, 1 rejected");
         assertThat(rows("SELECT n, _source FROM digits ORDER BY n"))
@@ -172,7 +173,8 @@ class LoadTest {
         Path file = Files.write(
                 dir.resolve("near.ndjson"),
                 List.of("{\"k\": 1, \"n\": 9007199254740993.0}", "{\"k\": 1, \"n\": 9007199254740992.0}"));
-        assertThat(load("near", file, cluster.node(0).http(), "--id", "k").output())
+        assertThat(load("near", file, cluster.node(0).http(), "--id", "k", "--type", "n=long")
+                        .output())
                 .contains("1 rows loaded, 0 there already, 1 rejected");
     }
 
@@ -208,6 +210,48 @@ class LoadTest {
         assertThat(load("keyed", twice, http, "--id", "k", "--replace").output())
                 .contains("lines 2 and 4");
         assertThat(rows("SELECT count(*), sum(n)::int FROM keyed")).hasToString("[[4,28]]");
+    }
+
+    @Test
+    void anEditionIsKnownByItsValuesWhateverItsLength() throws IOException {
+        String http = cluster.node(0).http();
+        String header = "k,zip,amount,day";
+        String row = "%d,01067,10.50,2024-01-31";
+        load("editions", table(header, row, 0, 100), http).require();
+
+        for (Path edition : List.of(
+                table(header, row, 0, 20_000),
+                table(header, "%d,1067,10.5,1/31/2024 0:00", 40, 50),
+                table(header + ",currency", row + ",EUR", 0, 100))) {
+            assertThat(load("editions", edition, http).output()).contains("an earlier edition");
+        }
+        assertThat(load("editions", table(header, row, 0, 100), http, "--id", "k", "--replace")
+                        .output())
+                .contains("an earlier edition");
+        load("editions", table(header, row, 95, 195), http).require();
+        assertThat(rows("SELECT count(*) FROM editions")).hasToString("[[200]]");
+    }
+
+    private Path table(String header, String row, int from, int to) throws IOException {
+        return Files.write(
+                Files.createTempFile(dir, "table", ".csv"),
+                Stream.concat(Stream.of(header), IntStream.range(from, to).mapToObj(row::formatted))
+                        .toList());
+    }
+
+    @Test
+    void noColumnOfAnExistingIndexDropsADigitUnasked() throws IOException {
+        cluster.rest(0).put("/coarse", """
+                {"mappings": {"dynamic": true, "properties": {"at": {"type": "date"}, "n": {"type": "long", "coerce": true},
+                  "lines": {"type": "nested", "properties": {"price": {"type": "scaled_float", "scaling_factor": 100}}}}}}""").require();
+        Path file = Files.writeString(dir.resolve("fine.json"), """
+                {"at": "2024-01-01T00:00:00.000001Z", "n": 19.99, "lines": [{"price": 1.005}], "late": "2024-01-01T00:00:00.000001Z"}""");
+
+        Program run = load("coarse", file, cluster.node(0).http());
+
+        assertThat(run.output()).contains("--round 'at,n,lines.price,late'");
+        assertThat(run.exitCode()).isEqualTo(4);
+        assertThat(rows("SELECT count(*) FROM coarse")).hasToString("[[0]]");
     }
 
     @Test

@@ -39,15 +39,19 @@ final class ColumnSurvey {
     private static final Set<String> DUMPED_NULLS =
             Set.of(Backslashes.NULL, "NULL", "null", "(null)", "#N/A", "NaN", "<NA>");
 
-    /** Namibia or North America among other such letters, and R's missing value elsewhere. */
+    /** Namibia, North America, or R's missing value. */
     private static final String NA = "NA";
 
-    private static final Pattern INITIALS = Pattern.compile("[A-Z]{2,5}");
+    private static final Pattern IDENTIFIER = Pattern.compile("\\p{Ll}[\\p{Ll}\\d_]*|(19|20)\\d\\d");
+
+    /** Bits of {@link #lookOf}. */
+    private static final int DIGIT_OR_ADDRESS = 4 | 16;
 
     /** So few words among numbers or dates stand for missing values, however often they come. */
     private static final int FEW_WORDS = 2;
 
     private final String name;
+    private final Heading heading;
     private final String missing;
     private final BitSet looks = new BitSet();
     private final NumbersSeen numbers;
@@ -63,11 +67,11 @@ final class ColumnSurvey {
     private Cell firstWord;
     private Cell firstDumpedNull;
     private Cell firstNa;
-    private boolean onlyInitials = true;
 
     /** @param missing what the file is known to write for no value. A cell that holds it all the same had quotes */
     ColumnSurvey(String name, FileOptions options, String missing) {
         this.name = name;
+        this.heading = Heading.of(name);
         this.missing = missing;
         this.numbers = new NumbersSeen(options.decimal);
         this.dates = new DatesSeen(options.dates);
@@ -91,7 +95,6 @@ final class ColumnSurvey {
             firstWord = firstWord == null ? cell : firstWord;
             firstDumpedNull = firstDumpedNull == null && DUMPED_NULLS.contains(text) ? cell : firstDumpedNull;
             firstNa = firstNa == null && text.equals(NA) && !missing.equals(NA) ? cell : firstNa;
-            onlyInitials = onlyInitials && INITIALS.matcher(text).matches();
             looks.set(lookOf(text));
             onlyCodes = onlyCodes && CODE.matcher(text).matches();
             onlyAmounts = onlyAmounts
@@ -114,9 +117,18 @@ final class ColumnSurvey {
                         && !YEAR.matcher(name).matches());
     }
 
-    /** Whether its name is one that columns often have, or is written as none of its cells is. */
-    boolean hasNameOfItsOwn() {
-        return Heading.of(name).isUsual() || YEAR.matcher(name).matches() || (hasCells && !looks.get(lookOf(name)));
+    /** Whether its name is one that only columns have, or is a word where each of its cells is a value, a code or an address. */
+    boolean isSurelyNamed() {
+        boolean isPlain = (lookOf(name) & DIGIT_OR_ADDRESS) == 0;
+        boolean standsOut = hasCells
+                && (words == 0 || (isPlain && looks.stream().allMatch(look -> (look & DIGIT_OR_ADDRESS) != 0)));
+        return standsOut || name.equals(CsvLines.ROW_LABEL) || (isPlain && heading.isUsual() && !heading.mayBeValue());
+    }
+
+    /** Whether its name is usual, or is written as names are and as none of its cells is. One such may be chance. */
+    boolean isLikelyNamed() {
+        return (heading.isUsual() && (lookOf(name) & DIGIT_OR_ADDRESS) == 0)
+                || (IDENTIFIER.matcher(name).matches() && !looks.get(lookOf(name)));
     }
 
     /** Which kinds of character a text has, as bits. Spaces and most punctuation vary within a column, and do not count. */
@@ -146,7 +158,7 @@ final class ColumnSurvey {
         String type = knownType.isPresent() ? knownType.get() : guess(usual, ofFile);
         return switch (type) {
             case "boolean" -> CsvColumn.ofBooleans(name);
-            case "date", "date_nanos" -> CsvColumn.ofDates(name, dates.spellings());
+            case "date", "date_nanos" -> CsvColumn.ofDates(name, type, dates.spellings());
             default ->
                 NUMBER_TYPES.contains(RemoteIndex.inMapping(type))
                         ? CsvColumn.ofNumbers(name, type, numbers.mark(usual, ofFile))
@@ -157,14 +169,14 @@ final class ColumnSurvey {
     private String guess(DecimalMark usual, Optional<DecimalMark> ofFile) throws Ambiguity {
         long values = numbers.count() + dates.count();
         if (words == 0 && booleans == 0 && values > 0) {
-            return dates.count() > 0 || (Heading.of(name).suggestsDays() && dates.areSerialDays())
-                    ? "date"
-                    : numbers.type(numbers.mark(usual, ofFile));
+            return dates.count() > 0 || dates.areSerialDays(heading)
+                    ? dates.type()
+                    : numbers.type(numbers.mark(usual, ofFile), heading);
         } else if (words == 0 && booleans > 0 && values == 0) {
             return "boolean";
         } else if (firstDumpedNull != null) {
             throw missingOrText(firstDumpedNull, "as a program writes a missing value");
-        } else if (firstNa != null && !(onlyInitials && someWords.size() > 1)) {
+        } else if (firstNa != null) {
             throw missingOrText(firstNa, "as R writes a missing value");
         } else if (words > 0 && onlyDates) {
             throw new Ambiguity("%s, a date in no usual form; give its pattern to --date-format, or give %s"

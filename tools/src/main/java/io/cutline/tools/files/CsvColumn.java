@@ -34,10 +34,10 @@ record CsvColumn(String type, Function<String, JsonNode> reader) {
                         .map(BooleanNode::valueOf));
     }
 
-    static CsvColumn ofDates(String name, List<DateSpelling> spellings) {
+    static CsvColumn ofDates(String name, String type, List<DateSpelling> spellings) {
         return parsed(
                 name,
-                "date",
+                type,
                 cell -> spellings.stream()
                         .flatMap(spelling -> spelling.read(cell).stream())
                         .findFirst()

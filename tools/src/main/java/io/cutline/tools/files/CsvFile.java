@@ -8,20 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /** A table of text, whose every row has been seen before any is given a type. */
 final class CsvFile implements DataFile {
-    private static final Pattern TOTAL = Pattern.compile("(?i)(grand )?(totals?|sum|summe|gesamt\\w*|totale|totaal):?");
-
     private final CsvLayout layout;
     private final FileOptions options;
     private final Map<String, String> known;
     private final Map<String, CsvColumn> columns = new LinkedHashMap<>();
-
-    private final Lottery<CsvLines.Line> sample = new Lottery<>();
-    private CsvLines.Line last = new CsvLines.Line(0, Map.of(), Optional.empty());
-    private boolean hasFaults;
+    private Optional<CsvLines.Line> repeatedHeader = Optional.empty();
 
     CsvFile(CsvLayout layout, FileOptions options, Optional<Index> index) throws IOException {
         this.layout = layout;
@@ -59,6 +53,12 @@ final class CsvFile implements DataFile {
                 columns.put(name, CsvColumn.ofText("keyword"));
             }
         });
+        repeatedHeader
+                .filter(line -> columns.keySet().containsAll(line.cells().keySet()))
+                .filter(line -> CsvRows.row(line, columns, new Ids.ByLine("")) instanceof Row.Document)
+                .ifPresent(line -> doubts.add(
+                        "line %d repeats the header, but would fit as a row too; give --header-rows skip or --header-rows load"
+                                .formatted(line.number())));
         if (!doubts.isEmpty()) {
             throw new Ambiguity(String.join("\n", doubts));
         }
@@ -66,27 +66,20 @@ final class CsvFile implements DataFile {
 
     private Map<String, ColumnSurvey> survey() throws IOException {
         Map<String, ColumnSurvey> surveys = new LinkedHashMap<>();
+        var totals = new Totals(name -> surveys.get(name).numbers());
         try (CsvLines lines = lines()) {
             lines.names().forEach(name -> surveys.put(name, new ColumnSurvey(name, options, layout.missing())));
             for (var line = lines.next(); line.isPresent(); line = lines.next()) {
-                last = line.get();
-                hasFaults |= last.fault().isPresent();
-                long length = 0;
-                for (var cell : last.cells().entrySet()) {
-                    surveys.get(cell.getKey()).add(last.number(), cell.getValue());
-                    length += cell.getValue().length();
+                for (var cell : line.get().cells().entrySet()) {
+                    surveys.get(cell.getKey()).add(line.get().number(), cell.getValue());
                 }
-                if (length <= Rehearsal.LONGEST_SAMPLED) {
-                    sample.offer(last);
+                if (!options.noTotals) {
+                    totals.see(line.get());
                 }
             }
+            repeatedHeader = lines.repeatedHeader();
         }
-        if (last.cells().values().stream().map(String::strip).anyMatch(TOTAL.asMatchPredicate())
-                && last.cells().keySet().stream()
-                        .anyMatch(name -> surveys.get(name).numbers().endWithTheirSum())) {
-            throw new Ambiguity("line %d is the total of the lines above it, which would then count twice; take it out"
-                    .formatted(last.number()));
-        }
+        totals.end();
         surveys.computeIfPresent(CsvLines.ROW_LABEL, (_, labels) -> labels.hasCells() ? labels : null);
         return surveys;
     }
@@ -99,9 +92,13 @@ final class CsvFile implements DataFile {
                                 .formatted(layout.skip() + 1, Json.write(column.getKey())));
             }
         }
-        if (surveys.keySet().stream().anyMatch(name -> name.length() > 1)
-                && surveys.values().stream().anyMatch(ColumnSurvey::hasCells)
-                && surveys.values().stream().noneMatch(ColumnSurvey::hasNameOfItsOwn)) {
+        List<ColumnSurvey> filled =
+                surveys.values().stream().filter(ColumnSurvey::hasCells).toList();
+        long likely = filled.stream().filter(ColumnSurvey::isLikelyNamed).count();
+        if (!filled.isEmpty()
+                && !surveys.keySet().stream().allMatch(name -> name.matches("[a-z]"))
+                && surveys.values().stream().noneMatch(ColumnSurvey::isSurelyNamed)
+                && (likely < 2 || 2 * likely <= filled.size())) {
             throw new Ambiguity(
                     "line %d looks like the lines below it, so it may be the header or the first row; give --header, or --columns if the file has none"
                             .formatted(layout.skip() + 1));
@@ -126,22 +123,6 @@ final class CsvFile implements DataFile {
     @Override
     public Map<String, String> columnTypes() throws IOException {
         return new Proposal(types(), Map.of()).types();
-    }
-
-    /** The survey was one, unless there are bad rows to count or ids to compare. */
-    @Override
-    public Rehearsal rehearse(Ids ids, boolean replacing) throws IOException {
-        List<Row.Document> sound = sample.kept().stream()
-                .map(line -> CsvRows.row(line, columns, ids))
-                .filter(Row.Document.class::isInstance)
-                .map(Row.Document.class::cast)
-                .toList();
-        return replacing
-                        || hasFaults
-                        || sound.isEmpty()
-                        || sound.size() < sample.kept().size()
-                ? Rehearsal.of(this, ids, replacing)
-                : new Rehearsal(last.number(), sound);
     }
 
     @Override

@@ -97,9 +97,9 @@ record CsvLayout(
                 encloses && inHeader && isFromR() ? MISSING_IN_R : missing);
     }
 
-    /** Whether all text is in quotes, no cell is empty, and some say NA without quotes. */
+    /** Whether all text is in quotes, and no cell is empty. Then NA without quotes is no text. */
     private boolean isFromR() throws IOException {
-        boolean found = false;
+        boolean inLine = false;
         boolean inQuotes = false;
         StringBuilder bare = new StringBuilder();
         try (BufferedReader text = textFromHeader()) {
@@ -113,14 +113,14 @@ record CsvLayout(
                     if (!BARE_IN_R.matcher(bare).matches()) {
                         return false;
                     }
-                    found |= MISSING_IN_R.contentEquals(bare);
+                    inLine = next == delimiter;
                     bare.setLength(0);
                 } else if (!inQuotes && next != '\r') {
                     bare.append((char) next);
                 }
             }
         }
-        return found || MISSING_IN_R.contentEquals(bare);
+        return bare.isEmpty() ? !inLine : BARE_IN_R.matcher(bare).matches();
     }
 
     private BufferedReader textFromHeader() throws IOException {
@@ -147,9 +147,31 @@ record CsvLayout(
     /** Whether each of the first rows has one cell more than the header, as when only they end with a delimiter. */
     boolean headerLacksLastCell() throws IOException {
         List<Integer> widths = firstWidths();
-        return widths.size() > 2
+        boolean lacksOne = widths.size() > 2
                 && widths.getFirst() > 1
                 && widths.stream().skip(1).allMatch(width -> width == widths.getFirst() + 1);
+        if (lacksOne) {
+            try (BufferedReader text = textFromHeader()) {
+                if (text.lines().limit(2).allMatch(line -> line.startsWith("\""))) {
+                    throw unnamedCell();
+                }
+            }
+        }
+        return lacksOne;
+    }
+
+    Ambiguity unnamedCell() {
+        return new Ambiguity(
+                "line %d gives no name to one cell of each row, which may be the last or, as R writes it, the first; name them all with --columns, and give --skip %d"
+                        .formatted(skip + 1, skip + 1));
+    }
+
+    /** For a cell whose quotes the parser took for text, since something came before them. */
+    String cellOf(String spelled) {
+        if (quoted && ENCLOSED.matcher(spelled).matches()) {
+            return spelled.substring(1, spelled.length() - 1).replace("\"\"", "\"");
+        }
+        return spelled.equals(missing) ? null : spelled;
     }
 
     static boolean isBlankLine(CSVRecord cells) {

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,19 +14,24 @@ import java.util.Set;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
-/** The rows of CSV as text. A row with nothing in it, or the header again, is passed over, unless the file has one column. */
+/** The rows of CSV as text. A blank line is none, unless the file has one column. */
 final class CsvLines implements Closeable {
     /** The name of a first column that has none, as pandas and R write it. */
     static final String ROW_LABEL = "row_label";
 
+    private static final String BYTE_ORDER_MARK = "\ufeff";
+
     private final CsvLayout layout;
     private final List<String> header;
-    private final Set<String> nulls;
+    private final Set<String> headerCells;
+    private final FileOptions options;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
 
     /** Empty for a column that has none. */
     private final List<String> names = new ArrayList<>();
+
+    private Optional<Line> repeatedHeader = Optional.empty();
 
     /**
      * @param cells by their columns' names, without those that are missing
@@ -36,10 +42,11 @@ final class CsvLines implements Closeable {
     /** @param fields of the index. A column takes the name of the one that differs from it only in case and in spaces around it */
     CsvLines(CsvLayout layout, FileOptions options, Set<String> fields) throws IOException {
         this.layout = layout;
-        this.nulls = options.nulls;
+        this.options = options;
         this.parser = layout.open();
         this.records = parser.iterator();
         this.header = options.columns.isEmpty() && hasNext() ? layout.cellsOf(records.next()) : options.columns;
+        this.headerCells = new HashSet<>(header);
         try {
             for (String cell : header) {
                 names.add(cell == null ? "" : fieldFor(layout.file().checked(cell), fields));
@@ -74,24 +81,65 @@ final class CsvLines implements Closeable {
         return names.stream().filter(name -> !name.isEmpty()).toList();
     }
 
+    /** The first line that was passed over as a repetition of the header, without the user's word or the file's for that. */
+    Optional<Line> repeatedHeader() {
+        return repeatedHeader;
+    }
+
     Optional<Line> next() throws IOException {
         for (long line = nextLine(); hasNext(); line = nextLine()) {
             List<String> cells = layout.cellsOf(records.next());
-            if (names.size() == 1 || isRow(cells)) {
-                try {
-                    return Optional.of(new Line(line, byName(line, cells), Optional.empty()));
-                } catch (IllegalArgumentException e) {
-                    return Optional.of(new Line(line, Map.of(), Optional.of(e.getMessage())));
+            if (!cells.isEmpty() && cells.getFirst() != null && cells.getFirst().startsWith(BYTE_ORDER_MARK)) {
+                cells = new ArrayList<>(cells);
+                cells.set(0, layout.cellOf(cells.getFirst().substring(1)));
+                if (cells.equals(header)) {
+                    continue;
+                } else if (options.columns.isEmpty() || options.skip > 0) {
+                    throw new IOException(
+                            "line %d has a byte order mark, and so begins another file, but not with the same header; load each by itself"
+                                    .formatted(line));
                 }
+            }
+            if (isRow(line, cells)) {
+                return Optional.of(toLine(line, cells));
             }
         }
         return Optional.empty();
     }
 
-    private boolean isRow(List<String> cells) {
-        return !cells.equals(header)
-                && cells.stream()
-                        .anyMatch(cell -> cell == null ? !layout.missing().isEmpty() : !cell.isBlank());
+    private Line toLine(long line, List<String> cells) throws Ambiguity {
+        try {
+            return new Line(line, byName(line, cells), Optional.empty());
+        } catch (IllegalArgumentException e) {
+            return new Line(line, Map.of(), Optional.of(e.getMessage()));
+        }
+    }
+
+    private boolean isRow(long line, List<String> cells) throws Ambiguity {
+        if (cells.stream().allMatch(cell -> cell == null ? layout.missing().isEmpty() : cell.isBlank())) {
+            return names.size() == 1 || (cells.size() == names.size() && loadsEmptyRow(line));
+        }
+        List<String> named = cells.size() == names.size() ? cells.subList(0, header.size()) : cells;
+        if (!headerCells.containsAll(named)
+                || !headerCells.equals(new HashSet<>(named))
+                || options.headerRows.equals(Optional.of(FileOptions.Fate.LOAD))) {
+            return true;
+        } else if (!named.equals(header)) {
+            throw new Ambiguity(
+                    "line %d has the header's names in another order; load each table by itself, or give --header-rows load if it is a row"
+                            .formatted(line));
+        } else if (repeatedHeader.isEmpty() && options.headerRows.isEmpty()) {
+            repeatedHeader = Optional.of(toLine(line, cells));
+        }
+        return false;
+    }
+
+    private boolean loadsEmptyRow(long line) throws Ambiguity {
+        return options.emptyRows
+                .map(FileOptions.Fate.LOAD::equals)
+                .orElseThrow(() -> new Ambiguity(
+                        "line %d has only empty cells, as a row of NULLs has and a gap in a spreadsheet; give --empty-rows load or --empty-rows skip"
+                                .formatted(line)));
     }
 
     private boolean hasNext() throws IOException {
@@ -118,7 +166,10 @@ final class CsvLines implements Closeable {
         Map<String, String> found = LinkedHashMap.newLinkedHashMap(names.size());
         for (int i = 0; i < names.size(); i++) {
             String cell = cells.get(i);
-            if (cell == null || nulls.contains(cell.strip())) {
+            String spelled = cell == null ? layout.missing() : cell;
+            if (i == header.size() && !spelled.isBlank()) {
+                throw layout.unnamedCell();
+            } else if (cell == null || options.nulls.contains(cell.strip())) {
                 continue;
             }
             if (!names.get(i).isEmpty()) {

@@ -14,11 +14,7 @@ interface DataFile {
 
     Rows open(Ids ids) throws IOException;
 
-    default Rehearsal rehearse(Ids ids, boolean replacing) throws IOException {
-        return Rehearsal.of(this, ids, replacing);
-    }
-
-    /** The types that it gives to columns of text. An index cannot tell them from their first values. */
+    /** The types of its columns that an index cannot tell from their first values. */
     default Map<String, String> columnTypes() throws IOException {
         return Map.of();
     }
@@ -38,7 +34,11 @@ interface DataFile {
         TextFile text = TextFile.of(path, options.encoding);
         if (options.delimiter.isEmpty() && !ending.matches("[ct]sv")) {
             if (TextFile.startsWith(path, ParquetRows.MAGIC)) {
-                return new Typed(ids -> new ParquetRows(path, ids), options.types);
+                return new ParquetFile(
+                        path,
+                        ParquetFooter.checkedColumns(path),
+                        options,
+                        index.map(Index::types).orElse(options.types));
             }
             int first = text.firstMark();
             if (first == '[') {

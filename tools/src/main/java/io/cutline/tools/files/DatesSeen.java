@@ -20,6 +20,9 @@ final class DatesSeen {
     /** The years 1927 to 2064. */
     private static final Pattern SERIAL_DAY = Pattern.compile("[1-5]\\d{4}([.,]\\d+)?");
 
+    /** The years 1982 to 2036. */
+    private static final Pattern RECENT_SERIAL_DAY = Pattern.compile("[34]\\d{4}");
+
     private final List<DateSpelling> given;
     private List<DateSpelling> fitting = DateSpelling.USUAL;
     private long count;
@@ -28,6 +31,8 @@ final class DatesSeen {
     private Cell firstOtherNumber;
     private boolean hasMilliseconds;
     private boolean onlySerialDays = true;
+    private boolean hasRecentSerialDay;
+    private boolean hasMicroseconds;
 
     DatesSeen(List<DateSpelling> given) {
         this.given = given;
@@ -36,6 +41,7 @@ final class DatesSeen {
     /** False if the cell, which is no number, is no date either. */
     boolean add(Cell cell) {
         String text = cell.text();
+        hasMicroseconds = hasMicroseconds || Digits.isFinerThanMilliseconds(text);
         boolean usual = MAY_BE_USUAL.matcher(text).lookingAt();
         if ((usual && DateSpelling.ISO.read(text).isPresent())
                 || (!given.isEmpty() && !thatRead(text, given).isEmpty())) {
@@ -61,6 +67,8 @@ final class DatesSeen {
     /** It is a date only if its column is one of dates. */
     void addNumber(Cell cell) {
         onlySerialDays = onlySerialDays && SERIAL_DAY.matcher(cell.text()).matches();
+        hasRecentSerialDay |=
+                onlySerialDays && RECENT_SERIAL_DAY.matcher(cell.text()).lookingAt();
         if (DAY_IN_DIGITS.matcher(cell.text()).matches()) {
             firstDayInDigits = firstDayInDigits == null ? cell : firstDayInDigits;
         } else {
@@ -70,14 +78,22 @@ final class DatesSeen {
         }
     }
 
-    /** Of a column that has only numbers, and a name that suggests days. */
-    boolean areSerialDays() throws Ambiguity {
-        if (onlySerialDays && given.stream().noneMatch(each -> each.pattern().equals(DateSpelling.SERIAL_DAY))) {
-            throw new Ambiguity(
-                    "%s, which may be a number or a spreadsheet's day; give --date-format %s, or --type '%s=long' or double"
-                            .formatted(firstOtherNumber, DateSpelling.SERIAL_DAY, firstOtherNumber.column()));
+    /** Of a column that has only numbers. Unless its name suggests days, the format may have been given for another column. */
+    boolean areSerialDays(Heading heading) throws Ambiguity {
+        boolean isOpen = hasRecentSerialDay && !heading.suggestsNumbers() && !heading.suggestsCodes();
+        if (!onlySerialDays || !(heading.suggestsDays() || isOpen)) {
+            return false;
+        } else if (heading.suggestsDays()
+                && given.stream().anyMatch(each -> each.pattern().equals(DateSpelling.SERIAL_DAY))) {
+            return true;
         }
-        return onlySerialDays;
+        throw new Ambiguity(
+                "%1$s, which may be a number or a spreadsheet's day; give --date-format %2$s --type '%3$s=date', or --type '%3$s=long' or double"
+                        .formatted(firstOtherNumber, DateSpelling.SERIAL_DAY, firstOtherNumber.column()));
+    }
+
+    String type() {
+        return hasMicroseconds ? "date_nanos" : "date";
     }
 
     long count() {

@@ -1,50 +1,70 @@
 package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
-/** Notices a file that was loaded before and has been edited since. Its rows have new ids, and so would all count twice. */
+/**
+ * Notices a file that was loaded before, whole or in part, and has been edited since. Its rows have new ids, and so would count twice.
+ * Two files are editions of one if half the rows of either are in the other, by the values of the columns that both have.
+ */
 final class EarlierEdition {
-    private static final Set<String> EXACT_TYPES = Set.of("keyword", "long", "integer");
+    /** The hash of the file that a document is from. Those with other ids count as one more file. */
+    private static final String FILE = "CASE WHEN _id ~ '^[0-9a-f]{16}-[0-9]+$' THEN left(_id, 16) ELSE '' END";
 
-    private EarlierEdition() {}
+    private static final int MOST_SUSPECTS = 20;
+    private static final int SAMPLED = 50;
+    private static final int MOST_ALIKE = 1000;
 
-    /** Whether one other file has put most of the sample's rows into the index. */
-    static boolean isIn(RemoteIndex index, Map<String, String> types, Ids.ByLine ids, List<Row.Document> sample) {
-        List<String> sources =
-                sample.stream().map(row -> row.source().strip()).distinct().toList();
-        if (sources.isEmpty()) {
-            return false;
+    private final Set<String> shared;
+    private final Set<RowValues> sample;
+    private final boolean holdsHalfOfTheFile;
+    private final Set<RowValues> found = new HashSet<>();
+
+    /**
+     * @param earlier a sample of the other file
+     * @param alike those of its rows that may be in the sample of this one
+     */
+    private EarlierEdition(List<RowValues> earlier, List<RowValues> alike, List<RowValues> own) {
+        Set<String> earlierNames = RowValues.namesIn(earlier);
+        Set<String> ownNames = RowValues.namesIn(own);
+        shared = new HashSet<>(earlierNames);
+        shared.retainAll(ownNames);
+        // Rows are numbered anew when one is put in or taken out.
+        shared.remove(CsvLines.ROW_LABEL);
+        if (2 * shared.size() < Math.min(earlierNames.size(), ownNames.size())) {
+            shared.clear();
         }
-        List<Object> parameters = new ArrayList<>(List.of(ids.fileHash()));
-        String file = "left(_id, %d)".formatted(ids.fileHash().length());
-        String query =
-                "SELECT count(DISTINCT _source) FROM public.%s WHERE %s%s <> $1 AND _source IN %s GROUP BY %s ORDER BY 1 DESC LIMIT 1"
-                        .formatted(
-                                CutReader.quote(index.name()),
-                                narrowing(types, sources, parameters),
-                                file,
-                                list(sources, parameters),
-                                file);
+        sample = inSharedColumns(earlier);
+        holdsHalfOfTheFile = holdsHalf(inSharedColumns(alike), inSharedColumns(own));
+    }
+
+    /** The files in the index that have some rows like those of the rehearsed one. */
+    static List<EarlierEdition> suspects(Table table, JsonNode mappings, Ids ids, Rehearsal rehearsal) {
+        if (rehearsal.sample().isEmpty()) {
+            return List.of();
+        }
         try {
-            return 2
-                            * index.rest()
-                                    .sql(query, parameters.toArray())
-                                    .require()
-                                    .at("/rows/0/0")
-                                    .asLong()
-                    > sources.size();
+            Resemblance any = Resemblance.to(rehearsal.probes(), mappings);
+            String own = ids instanceof Ids.ByLine(String hash) ? hash : "";
+            String query =
+                    "SELECT %1$s FROM %2$s WHERE %3$s AND %1$s <> '%4$s' GROUP BY 1 ORDER BY count(*) DESC LIMIT %5$d"
+                            .formatted(FILE, table.name(), any.sql(), own, MOST_SUSPECTS);
+            return table.column(query, any.parameters()).stream()
+                    .map(hash -> read(table, hash, mappings, rehearsal.sample()))
+                    .toList();
         } catch (RestClient.Failure e) {
             // Such a node answers 503 for ever.
             if (e.mayPass() && !e.getMessage().contains("--no-queries")) {
                 throw e;
+            } else if (ids instanceof Ids.ByField) {
+                // To write rows that bring their ids takes no right to query.
+                return List.of();
             }
             throw new IllegalStateException(
                     "cannot look whether these rows were loaded before; --append loads them without that: "
@@ -53,35 +73,55 @@ final class EarlierEdition {
         }
     }
 
-    /** A condition on the field that tells the rows apart best, so that few sources are read. */
-    private static String narrowing(Map<String, String> types, List<String> sources, List<Object> parameters) {
-        List<JsonNode> rows = sources.stream().map(Json::parse).toList();
-        return types.keySet().stream()
-                .filter(field -> EXACT_TYPES.contains(types.get(field)))
-                .filter(field -> rows.stream().allMatch(row -> isKey(row.path(field), types.get(field))))
-                .max(Comparator.comparingInt(field -> values(rows, field).size()))
-                .map(field -> CutReader.quote(field) + " IN " + list(values(rows, field), parameters) + " AND ")
-                .orElse("");
+    private static EarlierEdition read(Table table, String hash, JsonNode mappings, List<String> own) {
+        String rows = "SELECT _source FROM %s WHERE %s = '%s'".formatted(table.name(), FILE, hash);
+        Resemblance alike = Resemblance.to(own, mappings);
+        List<Object> parameters = new ArrayList<>(alike.parameters());
+        parameters.add(own.stream().map(String::strip).toList());
+        String sameFirst = " AND %s GROUP BY 1 ORDER BY _source = ANY ($%d::text[]) DESC LIMIT %d"
+                .formatted(alike.sql(), parameters.size(), MOST_ALIKE);
+        return new EarlierEdition(
+                valuesOf(table.column(rows + " ORDER BY md5(_id) LIMIT " + SAMPLED, List.of())),
+                valuesOf(table.column(rows + sameFirst, parameters)),
+                valuesOf(own));
     }
 
-    private static boolean isKey(JsonNode value, String type) {
-        return switch (type) {
-            case "keyword" -> value.isTextual() && value.asText().indexOf(0) < 0;
-            case "long" -> value.isInt() || value.isLong();
-            default -> value.isInt();
-        };
+    private static List<RowValues> valuesOf(List<String> sources) {
+        return sources.stream().map(RowValues::of).toList();
     }
 
-    private static List<String> values(List<JsonNode> rows, String field) {
-        return rows.stream().map(row -> row.path(field).asText()).distinct().toList();
-    }
-
-    private static String list(List<String> values, List<Object> parameters) {
-        var list = new StringJoiner(", ", "(", ")");
-        for (String value : values) {
-            parameters.add(value);
-            list.add("$" + parameters.size());
+    static boolean isAmong(List<EarlierEdition> suspects, DataFile file, Ids ids) throws IOException {
+        if (suspects.isEmpty()) {
+            return false;
+        } else if (suspects.stream().anyMatch(each -> each.holdsHalfOfTheFile)) {
+            return true;
         }
-        return list.toString();
+        try (Rows rows = file.open(ids)) {
+            for (var row = rows.next(); row.isPresent(); row = rows.next()) {
+                if (row.get() instanceof Row.Document document) {
+                    RowValues values = RowValues.of(document.source());
+                    suspects.forEach(each -> each.lookFor(values));
+                }
+            }
+        }
+        return suspects.stream().anyMatch(each -> holdsHalf(each.found, each.sample));
+    }
+
+    private void lookFor(RowValues row) {
+        RowValues values = row.only(shared);
+        if (sample.contains(values)) {
+            found.add(values);
+        }
+    }
+
+    private Set<RowValues> inSharedColumns(List<RowValues> rows) {
+        return rows.stream()
+                .map(row -> row.only(shared))
+                .filter(row -> !row.byName().isEmpty())
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean holdsHalf(Set<RowValues> rows, Set<RowValues> of) {
+        return !of.isEmpty() && 2 * of.stream().filter(rows::contains).count() >= of.size();
     }
 }

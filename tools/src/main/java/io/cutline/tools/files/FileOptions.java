@@ -91,10 +91,57 @@ final class FileOptions {
                     "Of days that are not ISO 8601, such as d/M/yyyy. A time may follow. Or epoch_millis, epoch_second, or a spreadsheet's serial_day.")
     List<DateSpelling> dates = new ArrayList<>();
 
+    @Option(
+            names = "--empty-rows",
+            paramLabel = "load|skip",
+            showDefaultValue = Visibility.NEVER,
+            description = "For a row whose cells are all empty: a database's row of NULLs, or a spreadsheet's gap.")
+    Optional<Fate> emptyRows = Optional.empty();
+
+    @Option(
+            names = "--header-rows",
+            paramLabel = "load|skip",
+            showDefaultValue = Visibility.NEVER,
+            description = "For a row that repeats the header.")
+    Optional<Fate> headerRows = Optional.empty();
+
+    /** It is off because a real total would count twice. Turn it on when the refusal names a row that is none. */
+    @Option(names = "--no-totals", description = "No row is a total of the others, though one looks so.")
+    boolean noTotals;
+
+    @Option(
+            names = "--round",
+            split = ",",
+            paramLabel = "FIELD",
+            showDefaultValue = Visibility.NEVER,
+            description = "Lets these columns drop the digits that their types cannot keep. _source has them all.")
+    Set<String> rounded = new HashSet<>();
+
+    @Option(
+            names = "--bytes",
+            paramLabel = "text|base64",
+            showDefaultValue = Visibility.NEVER,
+            description = "For bytes that Parquet does not mark as a string. A binary field always gets Base64.")
+    Optional<Bytes> bytes = Optional.empty();
+
+    enum Fate {
+        LOAD,
+        SKIP
+    }
+
+    enum Bytes {
+        TEXT,
+        BASE64
+    }
+
+    boolean mayRound(String field) {
+        return rounded.contains(field) || "double".equals(types.get(field));
+    }
+
     boolean anyIsGiven() {
         return skip > 0
                 || !encoding.equals(StandardCharsets.UTF_8)
-                || Stream.of(delimiter, quotes, backslashes, decimal).anyMatch(Optional::isPresent)
+                || Stream.of(delimiter, quotes, backslashes, decimal, bytes).anyMatch(Optional::isPresent)
                 || !Stream.of(types.keySet(), columns, nulls, dates).allMatch(Collection::isEmpty);
     }
 

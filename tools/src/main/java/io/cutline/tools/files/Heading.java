@@ -23,6 +23,24 @@ record Heading(List<String> words) {
             to type unit url user username value vendor ville vorname word
             """);
 
+    /** These are as often a country, a status or a role. */
+    private static final Set<String> ALSO_VALUES = setOf("""
+            at author buyer client created customer delivered due e employee end file full joined mail manager modified no on
+            ordered owner parent phone posted shipped start supplier target team text to updated user vendor
+            """);
+
+    private static final Set<String> OF_NUMBERS = setOf("""
+            amount area avg balance betrag budget bytes cents cost count discount distance eur fare fee gbp height id income key
+            km length max mean min ms n no nr num number pay plz population port postal postcode preis price prix profit qty
+            quantity rate rating ratio revenue salary sales score size spend sum tax tip total units usd value views volume
+            wage weight width zip zipcode
+            """);
+
+    private static final Set<String> OF_CODES = setOf("""
+            account article build chapter clause code firmware icd item paragraph part ref release rev revision section sku ver
+            version wbs
+            """);
+
     static Heading of(String name) {
         return new Heading(BETWEEN_WORDS
                 .splitAsStream(name)
@@ -38,6 +56,18 @@ record Heading(List<String> words) {
     boolean isUsual() {
         return !words.isEmpty()
                 && words.stream().allMatch(word -> OF_DAYS.contains(word) || OF_OTHER_THINGS.contains(word));
+    }
+
+    boolean mayBeValue() {
+        return words.size() == 1 && ALSO_VALUES.contains(words.getFirst());
+    }
+
+    boolean suggestsNumbers() {
+        return words.stream().anyMatch(OF_NUMBERS::contains);
+    }
+
+    boolean suggestsCodes() {
+        return !words.isEmpty() && OF_CODES.contains(words.getLast());
     }
 
     boolean suggestsDays() {

@@ -1,8 +1,8 @@
 package io.cutline.tools.files;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.tools.client.Node;
-import io.cutline.tools.client.RestClient;
+import io.cutline.tools.client.Json;
 import io.cutline.tools.client.Router;
 import io.cutline.tools.util.ProgressBar;
 import java.io.IOException;
@@ -11,19 +11,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,8 +32,6 @@ import picocli.CommandLine.Parameters;
         })
 public final class LoadCommand implements Callable<Integer> {
     private static final int HASH_DIGITS = 16;
-    private static final Duration GREETING = Duration.ofSeconds(10);
-    private static final String NO_CLUSTER_YET = "_na_";
 
     @Parameters(index = "0", paramLabel = "INDEX", description = "The index to add to.")
     String name;
@@ -111,31 +102,39 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     private int loadFile() throws IOException {
-        if (propose) {
-            System.out.println(reading(() -> definition(open(Optional.empty()))).toPrettyString());
-            return 0;
-        }
-        List<Node> nodes = nodesOfOneCluster();
-        Optional<RemoteIndex.Description> existing = throughAny(nodes, RemoteIndex::describe);
         Ids ids =
                 idField == null ? new Ids.ByLine(Sha256.of(file).substring(0, HASH_DIGITS)) : new Ids.ByField(idField);
-        DataFile data = reading(() -> open(existing));
-        Rehearsal rehearsal = reading(() -> data.rehearse(ids, replace && idField != null));
-        if (existing.isEmpty()) {
-            create(nodes, reading(() -> definition(data)));
-        } else if (!append
-                && ids instanceof Ids.ByLine byLine
-                && throughAny(
-                        nodes,
-                        index -> EarlierEdition.isIn(index, existing.get().types(), byLine, rehearsal.sample()))) {
-            throw new IllegalStateException(
-                    "most rows of %s are in %s already, from another file or an earlier edition of this one, so nothing was loaded. "
-                                    .formatted(sourceName(), name)
-                            + "To correct them, delete the index and load it anew; with --id, later editions can --replace their rows. "
-                            + "To have them twice, give --append");
+        if (propose) {
+            DataFile data = reading(() -> open(Optional.empty()));
+            Proposal proposal = reading(data::propose);
+            rehearse(data, ids, reading(proposal::types), Json.MAPPER.createObjectNode());
+            System.out.println(reading(() -> definition(proposal)).toPrettyString());
+            return 0;
         }
-        if (existing.isPresent()) {
-            addColumns(nodes, existing.get(), data);
+        Gateways nodes = Gateways.ofOneCluster(http, name);
+        Optional<RemoteIndex.Description> existing = nodes.throughAny(RemoteIndex::describe);
+        DataFile data = reading(() -> open(existing));
+        Rehearsal rehearsal;
+        if (existing.isEmpty()) {
+            Proposal proposal = reading(data::propose);
+            rehearsal = rehearse(data, ids, reading(proposal::types), Json.MAPPER.createObjectNode());
+            create(nodes, reading(() -> definition(proposal)));
+        } else {
+            Map<String, String> added = reading(() -> columnsToAdd(existing.get(), data));
+            rehearsal = rehearse(data, ids, added, existing.get().mappings());
+            if (!append) {
+                requireFirstEdition(
+                        nodes.throughAny(index -> EarlierEdition.suspects(
+                                new Table(index), existing.get().mappings(), ids, rehearsal)),
+                        data,
+                        ids);
+            }
+            if (!added.isEmpty()) {
+                nodes.throughAny(index -> {
+                    index.putMapping(RemoteIndex.mapping(added));
+                    return index;
+                });
+            }
         }
         Importer.Tally tally = load(nodes, data, ids, rehearsal.lines());
         System.out.printf(
@@ -143,56 +142,8 @@ public final class LoadCommand implements Callable<Integer> {
         return tally.rejected() == 0 ? 0 : 1;
     }
 
-    /** Those that answer come first. */
-    private List<Node> nodesOfOneCluster() {
-        List<Node> answering = new ArrayList<>();
-        List<Node> silent = new ArrayList<>();
-        Set<String> clusters = new TreeSet<>();
-        for (String address : http) {
-            Node node = new Node(address, 0, null, address, null);
-            RestClient.Response greeting = node.rest().withTimeout(GREETING).attempt("GET", "/", "");
-            (greeting.ok() ? answering : silent).add(node);
-            if (greeting.ok()) {
-                clusters.add(greeting.json().path("cluster_uuid").asText());
-            }
-        }
-        clusters.remove(NO_CLUSTER_YET);
-        if (clusters.size() > 1) {
-            throw new IllegalStateException("--http names nodes of different clusters, so nothing was loaded");
-        }
-        answering.addAll(silent);
-        return answering;
-    }
-
-    /**
-     * Takes a step through one node after another, until one can, and goes round again while some say that they cannot yet. The step
-     * must be safe to repeat.
-     */
-    private <T> T throughAny(List<Node> nodes, Function<RemoteIndex, T> step) {
-        long deadline = System.nanoTime() + Importer.PATIENCE.toNanos();
-        while (true) {
-            List<RuntimeException> failures = new ArrayList<>();
-            for (Node node : nodes) {
-                try {
-                    return step.apply(new RemoteIndex(node.rest(), name));
-                } catch (UncheckedIOException | IllegalStateException e) {
-                    failures.add(e);
-                }
-            }
-            RuntimeException passing = failures.stream()
-                    .filter(e -> e instanceof RestClient.Failure failure && failure.mayPass())
-                    .findFirst()
-                    .orElseThrow(failures::getFirst);
-            if (System.nanoTime() - deadline > 0) {
-                throw passing;
-            }
-            System.err.println("Trying again after " + passing.getMessage());
-            LockSupport.parkNanos(Importer.LONGEST_PAUSE.toNanos());
-        }
-    }
-
-    private void create(List<Node> nodes, ObjectNode definition) {
-        throughAny(nodes, index -> {
+    private void create(Gateways nodes, ObjectNode definition) {
+        nodes.throughAny(index -> {
             if (index.describe().isEmpty()) {
                 index.create(definition);
                 System.out.println("Created " + name + " as " + definition);
@@ -201,22 +152,39 @@ public final class LoadCommand implements Callable<Integer> {
         });
     }
 
-    private void addColumns(List<Node> nodes, RemoteIndex.Description existing, DataFile data) throws IOException {
+    private Map<String, String> columnsToAdd(RemoteIndex.Description existing, DataFile data) throws IOException {
         Map<String, String> added = new LinkedHashMap<>(data.columnTypes());
         added.putAll(options.types);
         added.keySet().removeAll(existing.types().keySet());
-        if (added.isEmpty()) {
-            return;
-        } else if (!existing.isDynamic()) {
+        if (!added.isEmpty() && !existing.isDynamic()) {
             System.err.println("Not in the mapping, and so no columns: " + String.join(", ", added.keySet()));
-            return;
+            return Map.of();
         }
         // An object that is mapped may have its own rule for new fields.
-        added.keySet().removeIf(field -> existing.mappings().path("properties").has(field.replaceFirst("\\..*", "")));
-        throughAny(nodes, index -> {
-            index.putMapping(RemoteIndex.mapping(added));
-            return index;
-        });
+        added.keySet()
+                .removeIf(field -> !options.types.containsKey(field)
+                        && existing.mappings().path("properties").has(field.replaceFirst("\\..*", "")));
+        return added;
+    }
+
+    /** @param added the types of the fields that the index will get, beside its mappings */
+    private Rehearsal rehearse(DataFile data, Ids ids, Map<String, String> added, JsonNode mappings)
+            throws IOException {
+        Map<String, ObjectNode> fields = RemoteIndex.fieldsOf(mappings);
+        fields.putAll(RemoteIndex.fieldsOf(RemoteIndex.mapping(added)));
+        boolean isDynamic = mappings.findValues("dynamic").stream().anyMatch(JsonNode::asBoolean);
+        return reading(
+                () -> Rehearsal.of(data, ids, replace && idField != null, new Digits(fields, isDynamic, options)));
+    }
+
+    private void requireFirstEdition(List<EarlierEdition> suspects, DataFile data, Ids ids) throws IOException {
+        if (reading(() -> EarlierEdition.isAmong(suspects, data, ids))) {
+            throw new IllegalStateException(
+                    "rows of %s are in %s already, from another file or an earlier edition of this one, so nothing was loaded. "
+                                    .formatted(sourceName(), name)
+                            + "To correct them, delete the index and load it anew; with --id, later editions can --replace their rows. "
+                            + "To have them twice, give --append");
+        }
     }
 
     /** The same line of the same file is the same row, unless an option has it read in another way. */
@@ -227,9 +195,9 @@ public final class LoadCommand implements Callable<Integer> {
         return idField != null || options.anyIsGiven() ? Importer.OnClash.REJECT_IF_DIFFERENT : Importer.OnClash.SKIP;
     }
 
-    private Importer.Tally load(List<Node> nodes, DataFile data, Ids ids, long lines) throws IOException {
+    private Importer.Tally load(Gateways nodes, DataFile data, Ids ids, long lines) throws IOException {
         var bar = new ProgressBar(lines);
-        try (Router router = new Router(nodes);
+        try (Router router = new Router(nodes.nodes());
                 Rows rows = data.open(ids)) {
             Importer.Tally tally = new Importer(
                             router,
@@ -238,18 +206,12 @@ public final class LoadCommand implements Callable<Integer> {
                             bad -> System.err.println("line " + bad.line() + ": " + bad.reason()))
                     .run(rows, bar::show);
             bar.show(lines);
-            List<Node> upFirst = IntStream.range(0, nodes.size())
-                    .map(router::choose)
-                    .distinct()
-                    .mapToObj(router::node)
-                    .toList();
-            throughAny(upFirst, RemoteIndex::refresh);
+            nodes.upFirst(router).throughAny(RemoteIndex::refresh);
             return tally;
         }
     }
 
-    private ObjectNode definition(DataFile data) throws IOException {
-        Proposal proposal = data.propose();
+    private ObjectNode definition(Proposal proposal) throws IOException {
         Map<String, String> types = proposal.types();
         if (types.isEmpty()) {
             throw new IOException("found no field to map");

@@ -6,17 +6,20 @@ import java.util.SplittableRandom;
 
 /** Keeps a few of the things that it is offered, each with the same chance. */
 final class Lottery<T> {
-    private static final int PLACES = 20;
-
+    private final int places;
     private final List<T> kept = new ArrayList<>();
     private final SplittableRandom lot = new SplittableRandom(0);
     private long offered;
 
+    Lottery(int places) {
+        this.places = places;
+    }
+
     void offer(T thing) {
         long place = lot.nextLong(++offered);
-        if (kept.size() < PLACES) {
+        if (kept.size() < places) {
             kept.add(thing);
-        } else if (place < PLACES) {
+        } else if (place < places) {
             kept.set((int) place, thing);
         }
     }

@@ -1,11 +1,12 @@
 package io.cutline.tools.files;
 
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 
 /** What the numbers in one column of CSV say of how they are spelled. */
@@ -14,7 +15,7 @@ final class NumbersSeen {
     private static final Pattern BARE_EXPONENT = Pattern.compile("\\d+[eE]\\d+");
 
     private static final Pattern SECTION = Pattern.compile("\\d{1,3}\\.[1-9]0?");
-    static final int ALWAYS_EXACT_DIGITS = 15;
+    private static final Pattern VERSION = Pattern.compile("\\d\\d?(\\.(0|[1-9]\\d?))?");
     private static final double HALF_A_CENT = 0.005;
 
     private final Map<DecimalMark, Reading> readings = new EnumMap<>(DecimalMark.class);
@@ -23,14 +24,16 @@ final class NumbersSeen {
     private long count;
     private Cell firstWithMark;
     private Cell firstBareExponent;
+    private Cell firstSpareZero;
+    private boolean onlyVersions = true;
 
     /** The column under one decimal mark. */
     private static final class Reading {
         Cell firstMisfit;
-        Cell firstRounded;
         boolean hasFraction;
         boolean exceedsLong;
         double sum;
+        double first = Double.NaN;
         double last;
     }
 
@@ -57,6 +60,10 @@ final class NumbersSeen {
         boolean bareExponent = !hasMark && BARE_EXPONENT.matcher(text).matches();
         firstWithMark = firstWithMark == null && hasMark ? cell : firstWithMark;
         firstBareExponent = firstBareExponent == null && bareExponent ? cell : firstBareExponent;
+        onlyVersions = onlyVersions && VERSION.matcher(text).matches();
+        if (firstSpareZero == null && DecimalMark.POINT.isIn(text) && text.endsWith("0")) {
+            firstSpareZero = cell;
+        }
         if (hasMark && SECTION.matcher(text).matches()) {
             sections.putIfAbsent(text, cell);
         }
@@ -73,13 +80,10 @@ final class NumbersSeen {
         boolean whole = number.indexOf('.') < 0 && number.indexOf('e') < 0 && number.indexOf('E') < 0;
         reading.hasFraction |= !whole && !bareExponent;
         reading.last = Double.parseDouble(number);
+        reading.first = Double.isNaN(reading.first) ? reading.last : reading.first;
         reading.sum += reading.last;
-        if (number.length() > ALWAYS_EXACT_DIGITS) {
-            reading.exceedsLong |= whole && new BigInteger(number).bitLength() >= Long.SIZE;
-            if (reading.firstRounded == null && Proposal.isRoundedByDouble(new BigDecimal(number))) {
-                reading.firstRounded = cell;
-            }
-        }
+        reading.exceedsLong |=
+                whole && Math.abs(reading.last) >= 0x1p63 && new BigInteger(number).bitLength() >= Long.SIZE;
     }
 
     long count() {
@@ -92,9 +96,21 @@ final class NumbersSeen {
     }
 
     boolean endWithTheirSum() {
-        return count > 2
-                && readings.values().stream()
-                        .anyMatch(each -> each.last != 0 && Math.abs(each.sum - 2 * each.last) < HALF_A_CENT);
+        return includeTheirSum(reading -> reading.last);
+    }
+
+    boolean beginWithTheirSum() {
+        return includeTheirSum(reading -> reading.first);
+    }
+
+    private boolean includeTheirSum(ToDoubleFunction<Reading> place) {
+        for (Reading reading : readings.values()) {
+            double number = place.applyAsDouble(reading);
+            if (count > 2 && number != 0 && Math.abs(reading.sum - 2 * number) < HALF_A_CENT) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The mark that fractions in this column have, if the other cannot be meant. */
@@ -130,14 +146,15 @@ final class NumbersSeen {
     }
 
     /** Of a column that has only numbers. */
-    String type(DecimalMark mark) throws Ambiguity {
+    String type(DecimalMark mark, Heading heading) throws Ambiguity {
         Reading reading = readings.get(mark);
         if (firstBareExponent != null) {
             throw codeOrNumber(firstBareExponent);
         } else if (!reading.hasFraction) {
             return reading.exceedsLong ? "keyword" : "long";
-        } else if (reading.firstRounded != null) {
-            throw Proposal.rounded(reading.firstRounded);
+        } else if (firstSpareZero != null
+                && (heading.suggestsCodes() || (!heading.suggestsNumbers() && mayBeVersions()))) {
+            throw codeOrNumber(firstSpareZero);
         }
         // Amounts have as many places throughout, or no spare zeros. Versions and sections go 1.1, 1.9, 1.10.
         for (Cell cell : sections.values()) {
@@ -149,6 +166,18 @@ final class NumbersSeen {
             }
         }
         return "double";
+    }
+
+    /** Whether there is a 1.10, or a 1.20 beside a 2.3, and nothing that is no version. */
+    private boolean mayBeVersions() {
+        Set<String> texts = sections.keySet();
+        return onlyVersions
+                && (texts.stream().anyMatch(text -> text.endsWith(".10") && !text.startsWith("0"))
+                        || texts.stream()
+                                        .map(text -> text.endsWith("0"))
+                                        .distinct()
+                                        .count()
+                                > 1);
     }
 
     private static Ambiguity codeOrNumber(Cell cell) {

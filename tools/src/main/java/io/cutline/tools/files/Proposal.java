@@ -2,7 +2,6 @@ package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Guesses a mapping under which the documents that it was shown can be loaded. */
 final class Proposal {
@@ -20,8 +20,8 @@ final class Proposal {
     /** Later lines can only widen a type. One that fits none is refused, and does not cost the others their column. */
     private static final int SAMPLE_LINES = 10_000;
 
-    /** A number with more places is a measure or a quotient, which was rounded before. */
-    private static final int PLACES_OF_MONEY = 4;
+    private static final int MOST_PLACES = 18;
+    private static final BigDecimal MOST_UNITS = BigDecimal.valueOf(Long.MAX_VALUE);
 
     private static final String UNMAPPED = "";
     private static final String NESTED = "nested";
@@ -33,8 +33,9 @@ final class Proposal {
     private static final int MOST_ELEMENTS = 10_000;
     private static final int MOST_DEPTH = 8;
 
-    private static final Set<String> STRINGS = Set.of("date", "keyword", "text");
-    private static final Map<String, String> NARROWER = Map.of("double", "long", "text", "keyword", NESTED, EMPTY);
+    private static final Set<String> STRINGS = Set.of("date", "date_nanos", "keyword", "text");
+    private static final Map<String, String> NARROWER =
+            Map.of("double", "long", "text", "keyword", "date_nanos", "date", NESTED, EMPTY);
 
     /** As text, these do not compare with each other, or with a query's literal, as what they stand for does. */
     private static final Pattern MISORDERED =
@@ -43,35 +44,19 @@ final class Proposal {
     private final Map<String, String> declared;
     private final Map<String, String> chosen;
     private final Map<String, Set<String>> seen = new LinkedHashMap<>();
-    private final Map<String, Cell> firstRounded = new HashMap<>();
+    private final Map<String, BigDecimal> largest = new HashMap<>();
+    private final Map<String, Integer> places = new HashMap<>();
     private final Map<String, Cell> firstMisordered = new HashMap<>();
     private final Set<String> withWords = new HashSet<>();
 
     /**
-     * @param declared the types that the file gives
+     * @param declared the types that the file gives, to which its rows may add
      * @param chosen those that the user gives
      */
     Proposal(Map<String, String> declared, Map<String, String> chosen) {
         this.declared = declared;
         this.chosen = chosen;
         declared.keySet().forEach(name -> seen.put(name, new HashSet<>()));
-    }
-
-    /** Whether it is a whole number or an amount that a {@code double} would show with other digits. */
-    static boolean isRoundedByDouble(BigDecimal number) {
-        double near = number.doubleValue();
-        return Double.isInfinite(near)
-                || (number.scale() <= PLACES_OF_MONEY
-                        && new BigDecimal(near)
-                                        .round(new MathContext(number.precision()))
-                                        .compareTo(number)
-                                != 0);
-    }
-
-    static Ambiguity rounded(Cell cell) {
-        return new Ambiguity(
-                "%s, with more digits than a double has; give --type '%s=double' to round it, or another type"
-                        .formatted(cell, cell.column()));
     }
 
     void show(long line, JsonNode document) {
@@ -88,7 +73,7 @@ final class Proposal {
                     && (line <= SAMPLE_LINES || seen.containsKey(name) || chosen.containsKey(name))) {
                 Set<String> kinds = seen.computeIfAbsent(name, _ -> new HashSet<>());
                 String kind = typeOf(value);
-                if (line <= SAMPLE_LINES || kinds.contains(NARROWER.get(kind))) {
+                if (line <= SAMPLE_LINES || declared.containsKey(name) || kinds.contains(NARROWER.get(kind))) {
                     kinds.add(kind);
                 }
                 if (kind.equals(NESTED)) {
@@ -97,12 +82,13 @@ final class Proposal {
                 if (value.isTextual() && !declared.containsKey(name) && !withWords.contains(name)) {
                     showString(new Cell(line, name, value.asText()));
                 }
-                // JSON with a point is a double already, which a decimal that a file declares is not.
-                if ((declared.containsKey(name) ? value.isNumber() : value.isIntegralNumber())
-                        && value.decimalValue().precision() > NumbersSeen.ALWAYS_EXACT_DIGITS
-                        && !firstRounded.containsKey(name)
-                        && isRoundedByDouble(value.decimalValue())) {
-                    firstRounded.put(name, new Cell(line, name, value.asText()));
+                if (value.isNumber() && declared.getOrDefault(name, "").startsWith(RemoteIndex.DECIMAL)) {
+                    largest.merge(name, value.decimalValue().abs(), BigDecimal::max);
+                    places.merge(
+                            name,
+                            Math.max(
+                                    0, value.decimalValue().stripTrailingZeros().scale()),
+                            Math::max);
                 }
             }
         }
@@ -139,9 +125,7 @@ final class Proposal {
         Map<String, String> types = new LinkedHashMap<>();
         for (String name : seen.keySet()) {
             String type = typeOfField(name);
-            if (type.equals("double") && !chosen.containsKey(name) && firstRounded.containsKey(name)) {
-                throw rounded(firstRounded.get(name));
-            } else if (!type.equals(UNMAPPED)) {
+            if (!type.equals(UNMAPPED)) {
                 types.put(name, type);
             }
         }
@@ -173,11 +157,29 @@ final class Proposal {
     }
 
     private String typeOfField(String name) {
-        Set<String> kinds = seen.get(name);
-        String type = declared.getOrDefault(name, widest(kinds));
         return canBeField(name)
-                ? chosen.getOrDefault(name, type.equals("keyword") && kinds.contains("text") ? "text" : type)
+                ? chosen.getOrDefault(name, declared.containsKey(name) ? fitted(name) : widest(seen.get(name)))
                 : UNMAPPED;
+    }
+
+    /** The declared type, or the nearest that holds the values. */
+    private String fitted(String name) {
+        String type = declared.get(name);
+        if (type.startsWith(RemoteIndex.DECIMAL)) {
+            BigDecimal most = largest.getOrDefault(name, BigDecimal.ZERO);
+            return IntStream.of(
+                            Integer.parseInt(type.substring(RemoteIndex.DECIMAL.length())),
+                            places.getOrDefault(name, 0))
+                    .filter(scale ->
+                            scale <= MOST_PLACES && most.movePointRight(scale).compareTo(MOST_UNITS) <= 0)
+                    .mapToObj(scale -> RemoteIndex.DECIMAL + scale)
+                    .findFirst()
+                    .orElse("double");
+        }
+        return seen.get(name).stream()
+                .filter(kind -> type.equals(NARROWER.get(kind)))
+                .findAny()
+                .orElse(type);
     }
 
     private static String widest(Set<String> kinds) {
@@ -187,6 +189,8 @@ final class Proposal {
             return kinds.iterator().next();
         } else if (kinds.equals(Set.of("long", "double"))) {
             return "double";
+        } else if (kinds.equals(Set.of("date", "date_nanos"))) {
+            return "date_nanos";
         } else if (STRINGS.containsAll(kinds)) {
             return kinds.contains("text") ? "text" : "keyword";
         }
@@ -196,7 +200,10 @@ final class Proposal {
     private static String typeOf(JsonNode value) {
         if (value.isTextual()) {
             String plain = value.asText().length() > LONGEST_KEYWORD ? "text" : "keyword";
-            return DateSpelling.isIso(value.asText()) ? "date" : plain;
+            if (!DateSpelling.isIso(value.asText())) {
+                return plain;
+            }
+            return Digits.isFinerThanMilliseconds(value.asText()) ? "date_nanos" : "date";
         } else if (value.isIntegralNumber()) {
             return value.canConvertToLong() ? "long" : UNMAPPED;
         } else if (value.isNumber()) {

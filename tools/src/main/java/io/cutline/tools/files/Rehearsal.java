@@ -3,6 +3,7 @@ package io.cutline.tools.files;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,19 +11,25 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A reading of a file to its end, before anything is changed.
  *
  * @param lines the line of its last row
  * @param sample some of its shorter rows, from all over it
+ * @param probes those, many more, and the first and the last ones
  */
-record Rehearsal(long lines, List<Row.Document> sample) {
-    static final int LONGEST_SAMPLED = 32 << 10;
+record Rehearsal(long lines, List<String> sample, List<String> probes) {
+    private static final int LONGEST_SAMPLED = 32 << 10;
+    private static final int SAMPLED = 20;
+    private static final int PROBES = 500;
 
     /** @param replacing whether a row is to replace the document that has its id, so that no two rows may share one */
-    static Rehearsal of(DataFile file, Ids ids, boolean replacing) throws IOException {
-        Lottery<Row.Document> sample = new Lottery<>();
+    static Rehearsal of(DataFile file, Ids ids, boolean replacing, Digits digits) throws IOException {
+        Lottery<String> sample = new Lottery<>(SAMPLED);
+        Lottery<String> more = new Lottery<>(PROBES);
+        List<String> ends = new ArrayList<>();
         LongStream.Builder idHashes = LongStream.builder();
         long last = 0;
         long good = 0;
@@ -36,8 +43,14 @@ record Rehearsal(long lines, List<Row.Document> sample) {
                         firstFault = bad++ == 0 ? "line " + line + ": " + reason : firstFault;
                     case Row.Document document -> {
                         good++;
+                        digits.see(document);
                         if (document.source().length() <= LONGEST_SAMPLED) {
-                            sample.offer(document);
+                            sample.offer(document.source());
+                            more.offer(document.source());
+                            ends.add(document.source());
+                            if (ends.size() > 2 * SAMPLED) {
+                                ends.remove(SAMPLED);
+                            }
                         }
                         if (replacing) {
                             idHashes.add(hash(document.id()));
@@ -49,8 +62,14 @@ record Rehearsal(long lines, List<Row.Document> sample) {
         if (bad > good) {
             throw new IOException("%,d of its %,d rows are bad, from %s".formatted(bad, bad + good, firstFault));
         }
+        digits.requireAllKept();
         requireDistinctIds(file, ids, idHashes.build().sorted().toArray());
-        return new Rehearsal(last, sample.kept());
+        return new Rehearsal(
+                last,
+                sample.kept(),
+                Stream.of(sample.kept(), more.kept(), ends)
+                        .flatMap(List::stream)
+                        .toList());
     }
 
     /** Only the ids whose hashes repeat are ever in memory. */

@@ -10,7 +10,7 @@ interface Rows extends Closeable {
     /** Empty at the end. */
     Optional<Row> next() throws IOException;
 
-    /** The types of the fields for which the file names one, which need then not be guessed. */
+    /** The types of the fields for which the file names one, which need then not be guessed. The map grows as rows are read. */
     default Map<String, String> declaredTypes() {
         return Map.of();
     }

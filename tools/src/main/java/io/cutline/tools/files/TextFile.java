@@ -9,7 +9,7 @@ import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -19,7 +19,6 @@ record TextFile(Path path, Charset encoding) {
     private static final char UNREADABLE = Character.MIN_HIGH_SURROGATE;
 
     private static final String GZIP = "\u001f\u008b";
-    private static final int BUFFER_BYTES = 64 << 10;
 
     /** @param unmarked the encoding, unless the file begins with a byte order mark */
     static TextFile of(Path path, Charset unmarked) throws IOException {
@@ -41,8 +40,9 @@ record TextFile(Path path, Charset encoding) {
     private static BOMInputStream bytes(Path path) throws IOException {
         boolean packed = startsWith(path, GZIP);
         InputStream in = Files.newInputStream(path);
+        // The JDK's gzip takes a later member with a broken header for the end of the file.
         return BOMInputStream.builder()
-                .setInputStream(packed ? new GZIPInputStream(in, BUFFER_BYTES) : in)
+                .setInputStream(packed ? new GzipCompressorInputStream(in, true) : in)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
     }

@@ -4,15 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.NanoSeconds;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.Type;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,9 +46,9 @@ class DataFileTest {
     @ValueSource(
             strings = {
                 "name,price,units,day\nMüller,1234.5,12000,2024-03-04\nCole,-19.99,3,2024-12-25\n",
-                "name;price;units;day\r\nMüller;1.234,5;12.000;04.03.2024\r\nCole;-19,99;3;25.12.2024\r\n;;;\r\n",
+                "name;price;units;day\r\nMüller;1.234,5;12.000;04.03.2024\r\nCole;-19,99;3;25.12.2024\r\n\r\n",
                 "sep=|\nname|price|units|day\nMüller|1234.5|12000|4 Mar 2024\nCole|\u221219.99|3|25 Dec 2024",
-                "name,price,units,day,\nMüller,\"1,234.5\",\"12,000\",3/4/2024,\n,,,,\n  \nCole,-19.99,3,12/25/2024,\n",
+                "name,price,units,day,\nMüller,\"1,234.5\",\"12,000\",3/4/2024,\n  \nCole,-19.99,3,12/25/2024,\n",
                 "name, price, units, day\n\"Müller\", 1234.5, 12000, 2024/03/04\nCole, -19.99, 3, 2024/12/25\n",
                 "\nname \tprice \tunits\tday\nMüller\t 1234.5 \t12000\t2024-03-04\nCole\t-19.99\t3\t20241225\n",
                 "\"name\"\tprice\tunits\tday\n\"Müller\"\t1234.5\t12000\t4/3/2024\n\"Cole\"\t-19.99\t3\t25/12/2024\n"
@@ -68,10 +80,22 @@ class DataFileTest {
                 arguments(
                         "\"\",\"v\",\"n\"\n\"1\",\"NA\",NA\n\"2\",NA,5\n",
                         "{row_label=long, v=keyword, n=long} {'row_label':1,'v':'NA'} {'row_label':2,'n':5}"),
-                arguments("\"v\",\"n\"\nNA,1\nZA,2\n", "{v=keyword, n=long} {'v':'NA','n':1} {'v':'ZA','n':2}"),
+                arguments("\"v\",\"n\"\n\"NA\",1\n\"ZA\",2\n", "{v=keyword, n=long} {'v':'NA','n':1} {'v':'ZA','n':2}"),
                 arguments(",v,w\n,1,2\n", "{v=long, w=long} {'v':1,'w':2}"),
                 arguments("v,w\na,1,\nb,,\n", "{v=keyword, w=long} {'v':'a','w':1} {'v':'b'}"),
-                arguments("v,w\na,b\nv,w\nc,d\n", "{v=keyword, w=keyword} {'v':'a','w':'b'} {'v':'c','w':'d'}"),
+                arguments("v,w\na,1\nv,w\nc,2\n", "{v=keyword, w=long} {'v':'a','w':1} {'v':'c','w':2}"),
+                arguments("\ufeff\"v\"\n\"a\"\n\ufeff\"v\"\n\"c\"\n", "{v=keyword} {'v':'a'} {'v':'c'}"),
+                arguments("v\n2024-05-04 10:00:00.000001\n", "{v=date_nanos} {'v':'2024-05-04T10:00:00.000001'}"),
+                arguments("v\n2024-05-04 10:00:00.123000\n", "{v=date} {'v':'2024-05-04T10:00:00.123000'}"),
+                arguments(
+                        "{\"v\":\"2024-05-04\"}\n{\"v\":\"2024-05-04T10:00:00.1234Z\"}",
+                        "{v=date_nanos} {'v':'2024-05-04'} {'v':'2024-05-04T10:00:00.1234Z'}"),
+                arguments(
+                        "price\n1.10\n0.10000000000000001\n",
+                        "{price=double} {'price':1.10} {'price':0.10000000000000001}"),
+                arguments(
+                        "\ufeffv,w\na,b\n\ufeffv,w\nc,d\n",
+                        "{v=keyword, w=keyword} {'v':'a','w':'b'} {'v':'c','w':'d'}"),
                 arguments("v;w\n+3.400,50;12 000,5\n", "{v=double, w=double} {'v':3400.50,'w':12000.5}"),
                 arguments("v,w\n\"1,23,456.00\",+5.00\n", "{v=double, w=double} {'v':123456.00,'w':5.00}"),
                 arguments("v,w\n+4930,601 234 567\n", "{v=keyword, w=keyword} {'v':'+4930','w':'601 234 567'}"),
@@ -96,6 +120,30 @@ class DataFileTest {
 
     static Stream<Arguments> ambiguous() {
         return Stream.of(
+                arguments("v,n\na,1\n,\nb,2\n", "line 3", "--empty-rows LOAD", "'n':1} {} {'v':'b'"),
+                arguments("v;n\r\na;1\r\n;\r\nb;2\r\n", "line 3", "--empty-rows SKIP", "'n':1} {'v':'b'"),
+                arguments("v,w\na,b\nv,w\nc,d\n", "line 3", "--header-rows LOAD", "{'v':'v','w':'w'}"),
+                arguments("v,w\na,b\nv,w\nc,d\n", "line 3", "--header-rows SKIP", "'w':'b'} {'v':'c'"),
+                arguments("v,w\na,b\nw,v\nd,c\n", "another order", "--header-rows LOAD", "{'v':'w','w':'v'}"),
+                arguments("v,n\na,1\nb,2\nTotal,3\nA note,\n", "line 4", "--no-totals", "'Total'"),
+                arguments("v,n\na,1\nb,2\nNorth total,3\nc,9\n", "line 4", "--no-totals", "'North total'"),
+                arguments("v,n\nTotal,7\na,5\nb,2\n", "line 2", "--no-totals", "'Total'"),
+                arguments("3M,Saint Paul\nAcme,Bonn\n", "line 1", "--columns v,w", "{'v':'3M'"),
+                arguments("AT,Austria\nBE,Belgium\n", "line 1", "--columns v,w", "{'v':'AT'"),
+                arguments("adidas\nNike\n", "line 1", "--columns v", "{'v':'adidas'"),
+                arguments("v,n\nNA,1\nZA,2\n", "line 2", "--null NA", "{'n':1}"),
+                arguments("v,n\nNA,1\nZA,2\n", "line 2", "--type v=keyword", "{'v':'NA'"),
+                arguments("hired\n45297\n", "line 2", "--date-format serial_day --type hired=date", "2024-01-06"),
+                arguments("v\n1.10\n", "line 2", "--type v=keyword", "'1.10'"),
+                arguments("code\n250.00\n401.9\n", "line 2", "--type code=keyword", "'250.00'"),
+                arguments("v\n0.123456789012345678\n", "more digits", "--round v", "{v=double}"),
+                arguments("{\"v\":1234567890123456.78}", "more digits", "--round v", "{v=double}"),
+                arguments("v\n2024-05-04T10:00:00.123456789Z\n", "more digits", "--round v", "{v=date_nanos}"),
+                arguments(
+                        "\"v\"\t\"w\"\n\"1\"\t\"a\"\tNA\n\"2\"\t\"b\"\tNA\n",
+                        "as R writes",
+                        "--columns k,v,w --skip 1",
+                        "{'k':1,'v':'a'}"),
                 arguments("v\n1E5\n7\n", "line 2 has \"1E5\" in v", "--type v=keyword", "{'v':'1E5'}"),
                 arguments("v\n1.1\n1.10\n", "line 3 has \"1.10\" in v", "--type v=keyword", "{'v':'1.10'}"),
                 arguments("v\n1.5\n9007199254740993\n", "more digits", "--type v=keyword", "{'v':'9007199254740993'}"),
@@ -209,6 +257,131 @@ class DataFileTest {
                 .withMessageContaining("a whole table");
     }
 
+    @Test
+    void everyMemberOfAGzipFileMustBeWhole() throws IOException {
+        byte[] second = gzip("2\n");
+        assertThat(read(join(gzip("n\n1\n"), second), "")).endsWith("{'n':1} {'n':2}");
+        assertThatIOException().isThrownBy(() -> read(join(gzip("n\n1\n"), Arrays.copyOf(second, 8)), ""));
+        second[0] = 0;
+        assertThatIOException().isThrownBy(() -> read(join(gzip("n\n1\n"), second), ""));
+    }
+
+    static Stream<Arguments> parquetValues() {
+        return Stream.of(
+                arguments(
+                        "{'net': 1234567890123456.78, 'code': '2024-01-01'} AS v",
+                        "",
+                        "{v.net=decimal:2, v.code=keyword}"),
+                arguments("[{'price': 0.10}] AS v", "", "{v=nested, v.price=decimal:2}"),
+                arguments("1234567890123456.78::decimal(38, 2) AS v", "", "{v=decimal:2}"),
+                arguments("1234567890123456.78::decimal(38, 18) AS v", "", "{v=decimal:2}"),
+                arguments("timestamp '2024-01-01 00:00:00.000001' AS v", "", "{v=date_nanos}"),
+                arguments("timestamp '1582-10-10' AS v", "", "{'v':'1582-10-10T00:00'}"),
+                arguments("timestamp '1969-12-31 23:59:59.999999' AS v", "", "{'v':'1969-12-31T23:59:59.999999'}"),
+                arguments("timestamp_ms '1969-12-31 23:59:59.999' AS v", "", "{'v':'1969-12-31T23:59:59.999'}"),
+                arguments("timestamp_ns '2024-01-01 00:00:00.000000001' AS v", "--round v", "00.000000001'}"),
+                arguments(
+                        "{'t': '2024-01-01 01:00:00.000001+01'::timestamptz_ns} AS v",
+                        "",
+                        "{v.t=date_nanos} {'v':{'t':'2024-01-01T00:00:00.000001Z'}}"),
+                arguments("'DE'::blob AS v", "--bytes TEXT", "{'v':'DE'}"),
+                arguments("'DE'::blob AS v", "--bytes BASE64", "{'v':'REU='}"),
+                arguments("map(['DE'::blob], [1]) AS v", "--bytes TEXT", "{'v':{'DE':1}}"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("parquetValues")
+    void parquetKeepsItsValues(String columns, String option, String expected) throws IOException, SQLException {
+        assertThat(read(parquet(columns), option)).contains(expected);
+    }
+
+    @Test
+    void parquetKeepsNamesThatDifferInCase() throws IOException, SQLException {
+        assertThat(read(replace(parquet("1 AS xyz, 2 AS key, 3 AS key_1"), "xyz", "KEY"), ""))
+                .endsWith("{'KEY':1,'key':2,'key_1':3}");
+    }
+
+    @Test
+    void parquetThatWouldBeMisreadIsRefused() throws IOException, SQLException {
+        Map.of(
+                        "--bytes", parquet("'DE'::blob AS v"),
+                        "more digits than its double", parquet("12345678901234567890123.45 AS v"),
+                        "more digits than its date_nanos", parquet("timestamp_ns '2024-01-01 00:00:00.000000001' AS v"),
+                        "two fields of v", replace(parquet("{'xyz': 1, 'key': 2} AS v"), "xyz", "KEY"),
+                        "several Parquet files", join(parquet("1 AS v"), parquet("2 AS v")))
+                .forEach((cause, bytes) -> assertThatIOException()
+                        .as(cause)
+                        .isThrownBy(() -> read(bytes, ""))
+                        .withMessageContaining(cause));
+    }
+
+    @Test
+    void aPageMustMatchItsChecksum() throws IOException {
+        byte[] file = OneValueParquet.of(new SchemaElement("v"), 0x7a7978);
+        assertThat(read(file, "")).endsWith("{'v':8026488}");
+        assertThatIOException()
+                .isThrownBy(() -> read(replace(file, "xyz", "xyy"), ""))
+                .withMessageContaining("checksum");
+    }
+
+    @Test
+    void theNanosecondsOfAnInstantAreNotDroppedUnasked() throws IOException {
+        var type = LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.NANOS(new NanoSeconds())));
+        byte[] file = OneValueParquet.of(new SchemaElement("v").setLogicalType(type), 1_000_000_001);
+        assertThat(read(file, "--round v")).endsWith("{'v':'1970-01-01T00:00:01.000000001Z'}");
+        assertThatIOException().isThrownBy(() -> read(file, "")).withMessageContaining("more digits");
+    }
+
+    @Test
+    void theOldFormOfATimeKeepsItsYearAndItsDigits() throws IOException, SQLException {
+        byte[] file = parquet(
+                "timestamp '9999-12-31' AS v, [{'t': timestamp '2024-01-01 00:00:00.000001'}] AS w",
+                ", write_timestamp_as_int96 true");
+        assertThat(read(file, ""))
+                .isEqualTo(
+                        "{v=date, w=nested, w.t=date_nanos} {'v':'9999-12-31T00:00','w':[{'t':'2024-01-01T00:00:00.000001'}]}");
+        byte[] firstNanosecond =
+                OneValueParquet.littleEndian(12).putLong(1).putInt(2_440_588).array();
+        assertThat(read(OneValueParquet.of(new SchemaElement("v").setType(Type.INT96), firstNanosecond), "--round v"))
+                .endsWith("{'v':'1970-01-01T00:00:00.000000001'}");
+    }
+
+    private byte[] parquet(String columns) throws IOException, SQLException {
+        return parquet(columns, "");
+    }
+
+    private byte[] parquet(String columns, String options) throws IOException, SQLException {
+        Path file = dir.resolve("made.parquet");
+        try (var duck = DriverManager.getConnection("jdbc:duckdb:");
+                var statement = duck.createStatement()) {
+            statement.execute("COPY (SELECT %s) TO '%s' (FORMAT parquet%s)".formatted(columns, file, options));
+        }
+        return Files.readAllBytes(file);
+    }
+
+    private static byte[] replace(byte[] bytes, String from, String to) {
+        return new String(bytes, StandardCharsets.ISO_8859_1).replace(from, to).getBytes(StandardCharsets.ISO_8859_1);
+    }
+
+    private static byte[] join(byte[] first, byte[] second) {
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    private String read(byte[] bytes, String option) throws IOException {
+        return read(bytes, option, Optional.empty());
+    }
+
     private String readAsDates(String text) throws IOException {
         return read(text.getBytes(StandardCharsets.UTF_8), "", Optional.of(Map.of("v", "date")));
     }
@@ -225,10 +398,11 @@ class DataFileTest {
                 Files.write(dir.resolve("file"), bytes),
                 "-",
                 options,
-                mapped.map(types -> new DataFile.Index(types, false)));
+                mapped.map(known -> new DataFile.Index(known, false)));
         Ids ids = new Ids.ByLine("");
-        file.rehearse(ids, false);
-        var seen = new StringJoiner(" ").add(file.propose().types().toString());
+        Map<String, String> types = file.propose().types();
+        Rehearsal.of(file, ids, false, new Digits(RemoteIndex.fieldsOf(RemoteIndex.mapping(types)), false, options));
+        var seen = new StringJoiner(" ").add(types.toString());
         try (Rows rows = file.open(ids)) {
             for (var row = rows.next(); row.isPresent(); row = rows.next()) {
                 seen.add(

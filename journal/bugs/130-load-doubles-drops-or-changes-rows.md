@@ -1,0 +1,26 @@
+# `load` doubled, dropped or changed rows, and exited with 0
+
+**Found by** models' independent tests of feeds and of outside formats. The manual and [the journal](../loading-files.md) admitted some more: empty rows, lost digits and four guesses.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A stopped, grown, resaved or widened file counted twice | Only rows of the new file were looked for, byte for byte | `EarlierEdition` finds suspects by their columns, and compares samples of both files by value. It also runs with `--id` |
+| A gzip file lost its later members | The JDK takes a broken header for the end | Commons Compress reads it |
+| Rows of NULLs, and rows equal to the header, were lost | They were always passed over | They are asked about, unless the header cannot be a row |
+| A second header with a byte order mark was a row | The mark was part of its first cell | The mark begins a file |
+| Totals counted twice | Only the last row was looked at | `Totals` looks at each |
+| R's values moved by a column | `NA` passed for nothing after a last delimiter | It is asked about |
+| A first row of text, `NA`, serial days and `1.10` were guessed | A question needed a sign of doubt | Now silence needs a sign, such as a usual name |
+| Times, decimals and doubles lost digits | Only guessed doubles of up to four places were checked | `Digits` checks every value against the column that it will go to |
+| Parquet: damage, joined files, renamed columns, Base64, nested decimals, INT96, instants of nanoseconds as text | DuckDB and its driver were trusted with all of these | `ParquetFooter` checks the file, and `ParquetRows` types every level |
+
+**Tests.** `DataFileTest`, `LoadTest`, and the three scripts `load_doubles_an_edited_copy.py`, `load_misreads_more_files.py` and `load_misreads_parquet.py`.
+
+**Not chosen.** To sample every earlier file would read all ids at each load. To pass over empty rows after a byte order mark would lose those of pandas' `utf-8-sig`.
+To read INT96 as nanoseconds would overflow in the year 2262.
+
+**Cost.** A CSV file is read three times again, since the survey no longer stands in for the rehearsal. Some files that loaded rightly are now asked about: a list of countries with Namibia,
+a sheet with empty rows, a quotient of twenty digits. The check for an edition waits for a cut.
+
+**Left.** Names are still evidence: a first row that says `Name`, serial days under `amount`, or the code `1.10` under `price`, is believed. A copy with a value changed in most rows passes for new data.
+With `--id`, a user who may not query gets no check for an edition that was loaded without it.

@@ -1,0 +1,47 @@
+package io.cutline.tools.files;
+
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** Refuses a table with a row that totals the rows above it, or all the others. They would count twice. */
+final class Totals {
+    private static final Pattern LABEL =
+            Pattern.compile("(?i)\\b((sub)?totals?|sum|(zwischen)?summe|(ins)?gesamt\\w*|totale|totaal)\\b");
+    private static final int LONGEST_LABEL = 40;
+
+    private final Function<String, NumbersSeen> columns;
+    private Optional<CsvLines.Line> first = Optional.empty();
+
+    Totals(Function<String, NumbersSeen> columns) {
+        this.columns = columns;
+    }
+
+    /** Call it once the columns have seen the line. */
+    void see(CsvLines.Line line) throws Ambiguity {
+        first = first.or(() -> Optional.of(line));
+        check(line, NumbersSeen::endWithTheirSum);
+    }
+
+    void end() throws Ambiguity {
+        if (first.isPresent()) {
+            check(first.get(), NumbersSeen::beginWithTheirSum);
+        }
+    }
+
+    private void check(CsvLines.Line line, Predicate<NumbersSeen> hasSum) throws Ambiguity {
+        for (String name : line.cells().keySet()) {
+            if (hasSum.test(columns.apply(name))
+                    && line.cells().values().stream().anyMatch(Totals::isLabel)) {
+                throw new Ambiguity(
+                        "line %d is the total of other lines, which would then count twice; take it out, or give --no-totals if it is a row like them"
+                                .formatted(line.number()));
+            }
+        }
+    }
+
+    private static boolean isLabel(String cell) {
+        return cell.strip().length() <= LONGEST_LABEL && LABEL.matcher(cell).find();
+    }
+}
