@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import com.google.common.collect.Maps;
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.HashMap;
@@ -12,7 +13,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** When the metadata's leader last heard from each node. It starts afresh in each term. Not thread-safe. */
 final class Heartbeats {
@@ -20,6 +23,7 @@ final class Heartbeats {
 
     private final Map<String, Beat> beats = new HashMap<>();
     private final Map<String, DiskRoom> rooms = new HashMap<>();
+    private final Map<String, Set<UUID>> stalled = new HashMap<>();
     private final long electedNanos;
     /** Silence before this proves nothing, since nobody was listening. */
     private long listeningSinceNanos;
@@ -46,6 +50,7 @@ final class Heartbeats {
     }
 
     void heard(MetadataCalls.Poll poll, long nowNanos) {
+        stalled.put(poll.node().name(), poll.stalled());
         poll.room().ifPresent(room -> rooms.put(poll.node().name(), room));
         beats.put(
                 poll.node().name(),
@@ -118,6 +123,21 @@ final class Heartbeats {
                 .map(beat -> beat.node().name())
                 .filter(state::isUp)
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The groups that cannot fill a new replica now, by the word of all their hosts that are up. */
+    Set<UUID> stalledGroups(ClusterState state) {
+        return state.indices().values().stream()
+                .flatMap(
+                        index -> index.groups().stream().filter(group -> index.lostWrites() || isStalled(group, state)))
+                .map(GroupInfo::id)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isStalled(GroupInfo group, ClusterState state) {
+        return Stream.concat(group.members().stream(), group.target().stream())
+                .filter(state::isUp)
+                .allMatch(node -> stalled.getOrDefault(node, Set.of()).contains(group.id()));
     }
 
     /** What the nodes that are listed as up last said of their disks. */

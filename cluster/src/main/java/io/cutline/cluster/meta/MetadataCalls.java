@@ -31,6 +31,7 @@ final class MetadataCalls {
      * @param closed the indices that the caller knows to be deleted, and of which it has no replica open
      * @param unwritableMillis for how long its disk has taken no write
      * @param slowDisk whether it has been slow for some time, or worse
+     * @param stalled the started groups that the caller hosts, and of which it has no sound replica with a leader
      */
     record Poll(
             NodeInfo node,
@@ -40,7 +41,8 @@ final class MetadataCalls {
             @Added(tag = 0, skippable = true) long unwritableMillis,
             @Added(tag = 1, skippable = true) boolean slowDisk,
             @Added(tag = 6) Optional<Witness> witness,
-            @Since(7) @Added(tag = 7, skippable = true) Optional<DiskRoom> room) {}
+            @Since(7) @Added(tag = 7, skippable = true) Optional<DiskRoom> room,
+            @Since(8) @Added(tag = 8, skippable = true) Set<UUID> stalled) {}
 
     /**
      * The newest state that a node has stored, which may be from before its process began.

@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -70,8 +71,13 @@ public final class MetadataClient implements Catalog {
     private volatile Predicate<UUID> hasClosed = _ -> false;
     private volatile BooleanSupplier isAdmitted = () -> true;
     private volatile long lastRevocation;
+
+    /** When the last poll was sent that a serving leader has answered. */
+    private volatile OptionalLong polledNanos = OptionalLong.empty();
+
     private int nameRefusals;
     private volatile Optional<DiskRoom> room = Optional.empty();
+    private volatile Set<UUID> stalled = Set.of();
 
     /** For a node whose disk never fails. */
     MetadataClient(NodeInfo self, Transport transport, Scheduler scheduler, Supplier<Optional<GroupInfo>> voters) {
@@ -143,6 +149,11 @@ public final class MetadataClient implements Catalog {
     /** The node that answered the last poll. */
     public Optional<String> leader() {
         return search.leader();
+    }
+
+    /** Whether the state is one that a leader had after this time. */
+    boolean hasCaughtUpWith(long nanos) {
+        return polledNanos.stream().anyMatch(polled -> polled - nanos >= 0);
     }
 
     /** Why the last leader to answer serves nobody, if it does not. */
@@ -400,7 +411,8 @@ public final class MetadataClient implements Catalog {
                                 unwritableFor.get().toMillis(),
                                 hasSlowDisk.getAsBoolean(),
                                 Optional.of(witness()),
-                                room),
+                                room,
+                                stalled),
                         timeout)
                 .thenComposeAsync(
                         answer -> {
@@ -418,6 +430,7 @@ public final class MetadataClient implements Catalog {
                             if (answer.mayBeDeposed()) {
                                 throw ErrorCode.UNAVAILABLE.error("no quorum has lately confirmed the node asked");
                             }
+                            polledNanos = hasCaughtUpWith(askedNanos) ? polledNanos : OptionalLong.of(askedNanos);
                         },
                         scheduler);
     }
@@ -488,5 +501,10 @@ public final class MetadataClient implements Catalog {
     /** The leader hears of it with each poll from now on. */
     public void report(Optional<DiskRoom> measured) {
         room = measured;
+    }
+
+    /** Likewise. See {@link MetadataCalls.Poll#stalled}. */
+    public void reportStalled(Set<UUID> groups) {
+        stalled = groups;
     }
 }

@@ -344,7 +344,8 @@ final class MetadataLeader {
                         heartbeats.goneFor(rebuildAfter, state, now),
                         doubtful,
                         starved,
-                        Rooms.thatMatter(heartbeats.rooms(state))));
+                        Rooms.thatMatter(heartbeats.rooms(state)),
+                        heartbeats.stalledGroups(state)));
         List<GroupChange> changes =
                 needsNoPlan.equals(Optional.of(input)) ? List.of() : plan(state, input.conditions());
         if (changes.isEmpty()) {

@@ -43,8 +43,10 @@ public final class PlacementPlanner {
      * @param doubtful the groups whose start the metadata may have forgotten
      * @param unrest whether so many nodes have just fallen silent that they are probably only starved
      * @param rooms by node
+     * @param stalled the groups whose moves get nowhere, as when they wait for an operator
      */
-    public record Conditions(Set<String> gone, Set<UUID> doubtful, boolean unrest, Map<String, DiskRoom> rooms) {}
+    public record Conditions(
+            Set<String> gone, Set<UUID> doubtful, boolean unrest, Map<String, DiskRoom> rooms, Set<UUID> stalled) {}
 
     private final ClusterState state;
     private final Conditions conditions;
@@ -54,7 +56,7 @@ public final class PlacementPlanner {
     private final Set<String> dataTakers;
     private final NodeCounts allReplicas;
     private final NodeCounts allLeaders;
-    private final NodeCounts arrivals;
+    private final Arrivals arrivals;
     private final Rooms rooms;
     private final Map<Set<String>, Set<String>> completions = new HashMap<>();
     private final List<GroupChange> changes = new ArrayList<>();
@@ -68,10 +70,7 @@ public final class PlacementPlanner {
         dataTakers = Set.copyOf(InitialPlacement.dataTakers(state));
         allReplicas = NodeCounts.replicas(state.dataGroups());
         allLeaders = NodeCounts.leaders(state.dataGroups());
-        arrivals = NodeCounts.of(state.dataGroups()
-                .filter(this::canMove)
-                .flatMap(group ->
-                        group.planned().stream().filter(node -> !group.readers().contains(node))));
+        arrivals = new Arrivals(state.dataGroups().filter(this::canMove).toList(), conditions.stalled());
         rooms = new Rooms(conditions.rooms());
         // A replica that has just arrived may not be in its node's report yet.
         state.dataGroups().forEach(group -> group.planned().forEach(node -> rooms.noteArrival(group, node)));

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 final class Takers {
     private final ClusterState state;
     private final Spread replicas;
-    private final NodeCounts arrivals;
+    private final Arrivals arrivals;
     private final Rooms rooms;
     private final Map<Set<String>, Set<String>> completions;
     private final Map<String, List<String>> zones;
@@ -27,7 +27,7 @@ final class Takers {
     Takers(
             ClusterState state,
             Spread replicas,
-            NodeCounts arrivals,
+            Arrivals arrivals,
             Rooms rooms,
             Map<Set<String>, Set<String>> completions) {
         this.state = state;
@@ -48,7 +48,7 @@ final class Takers {
         from.planned().forEach(node -> replicas.add(node, -1));
         to.planned().forEach(node -> replicas.add(node, 1));
         to.planned().stream().filter(node -> !from.readers().contains(node)).forEach(node -> {
-            arrivals.add(node, 1);
+            arrivals.add(node);
             rooms.noteArrival(to, node);
         });
         sorted = false;
@@ -59,16 +59,19 @@ final class Takers {
      * of nodes share data. Empty also while that node is busy: settling for a heavier one would mean moving the replica twice.
      */
     Optional<String> best(GroupInfo group, List<String> staying) {
-        return best(staying, node -> !group.planned().contains(node) && rooms.fits(group, node));
+        return best(group, staying, node -> !group.planned().contains(node) && rooms.fits(group, node));
     }
 
     /** The node for a new learner: the lightest, in any zone. A voter that is leaving is not one, as it has yet to be removed. */
     Optional<String> bestLearner(GroupInfo group, List<String> learners) {
         List<String> voters = group.voterHosts();
-        return best(List.of(), node -> !voters.contains(node) && !learners.contains(node) && rooms.fits(group, node));
+        return best(
+                group,
+                List.of(),
+                node -> !voters.contains(node) && !learners.contains(node) && rooms.fits(group, node));
     }
 
-    private Optional<String> best(List<String> staying, Predicate<String> outside) {
+    private Optional<String> best(GroupInfo group, List<String> staying, Predicate<String> outside) {
         Comparator<String> lightest = replicas.lightestFirst().thenComparing(arrivals.fewestFirst());
         if (!sorted) {
             zones.values().forEach(zone -> zone.sort(lightest));
@@ -82,6 +85,6 @@ final class Takers {
                         .thenComparing(replicas.lightestFirst())
                         .thenComparing(node -> !familiar.contains(node))
                         .thenComparing(arrivals.fewestFirst()))
-                .filter(node -> arrivals.get(node) < PlacementPlanner.MAX_ARRIVALS_PER_NODE);
+                .filter(node -> arrivals.haveRoomFor(group, node));
     }
 }

@@ -50,6 +50,7 @@ final class ManagedReplica {
     private volatile boolean damaged;
     private volatile boolean admitted;
     private volatile boolean wasAssigned;
+    private volatile boolean isLed;
     private volatile String trouble = "";
     /** Of files that are damaged, or ahead of their group. */
     private volatile Optional<Remains> remains = Optional.empty();
@@ -474,6 +475,7 @@ final class ManagedReplica {
             replica.throwIfFailed();
             listing.note(context.metadata().state());
             replica.sampleCommitIndex();
+            isLed = replica.isLed();
             replica.raft().expectMembers(new Roll(group.members(), group.target(), group.abandoned()));
             replica.raft().expectLearners(group.learners().hosts());
             // It stays for as long as the log names no other voter, however long a newcomer takes to catch up.
@@ -574,6 +576,11 @@ final class ManagedReplica {
 
     boolean isOpen() {
         return open.isPresent();
+    }
+
+    /** Whether this replica has reason to think that its group can fill a new one. Never waits. */
+    boolean seesProgress() {
+        return isOpen() && whole && !damaged && isLed;
     }
 
     boolean wasAdmitted() {

@@ -74,6 +74,16 @@ final class OpenReplica implements AutoCloseable {
                 status, confirmed, recentCommitIndex, counts, shortOfSpace, syncedIndex, nanos));
     }
 
+    /** Whether it leads and may serve, or follows a leader. */
+    boolean isLed() {
+        RaftReplica.Status status = raft().status();
+        return switch (status.role()) {
+            case LEADER -> replica().isCleared();
+            case FOLLOWER -> status.leader().isPresent();
+            case RECOVERING, FAILED -> false;
+        };
+    }
+
     @Override
     public void close() {
         replica.close();

@@ -51,6 +51,6 @@ class HeartbeatsTest {
 
     private static MetadataCalls.Poll pollOf(NodeInfo node) {
         return new MetadataCalls.Poll(
-                node, MetadataCalls.Stamp.NONE, 0, Set.of(), 0, false, Optional.empty(), Optional.empty());
+                node, MetadataCalls.Stamp.NONE, 0, Set.of(), 0, false, Optional.empty(), Optional.empty(), Set.of());
     }
 }

@@ -108,7 +108,8 @@ class RoomsTest {
     }
 
     private void settle() {
-        var conditions = new PlacementPlanner.Conditions(Set.of(LOST), Set.of(), false, Rooms.thatMatter(rooms));
+        var conditions =
+                new PlacementPlanner.Conditions(Set.of(LOST), Set.of(), false, Rooms.thatMatter(rooms), Set.of());
         for (int round = 0; round < 20; round++) {
             state = state.withChanges(PlacementPlanner.plan(state, conditions, random));
             finishMoves();
