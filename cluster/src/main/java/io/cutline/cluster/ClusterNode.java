@@ -15,6 +15,7 @@ import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.history.Histories;
 import io.cutline.cluster.history.StoredState;
 import io.cutline.cluster.history.StoredStates;
+import io.cutline.cluster.meta.KnownIndices;
 import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
@@ -80,6 +81,7 @@ public final class ClusterNode implements AutoCloseable {
     private final MetadataClient catalog;
     private final MetadataService metadata;
     private final Logins logins;
+    private final KnownIndices knownIndices;
     private final DataService data;
     private final Documents documents;
     private final ReplicaManager replicaManager;
@@ -140,6 +142,7 @@ public final class ClusterNode implements AutoCloseable {
         own(new ThreadScheduler("disk room")).repeat(DiskRoom.MEASURE_EVERY, () -> catalog.report(DiskRoom.of(folder)));
         metadata = new MetadataService(
                 detours, raft, scheduler, config.rebuildAfter(), config.writeLease(), new SecureRandom(), stored);
+        knownIndices = new KnownIndices(catalog, scheduler);
         logins = new Logins(
                 detours.withoutPings(),
                 scheduler,
@@ -304,6 +307,10 @@ public final class ClusterNode implements AutoCloseable {
 
     public MetadataClient metadata() {
         return catalog;
+    }
+
+    public KnownIndices knownIndices() {
+        return knownIndices;
     }
 
     public Logins logins() {

@@ -237,7 +237,8 @@ public final class Node implements AutoCloseable {
         new ClusterEndpoints(config.name(), cluster::clusterId, cluster::found, cluster.admin()).addTo(router);
         new HistoryEndpoints(cluster).addTo(router);
         new CatEndpoints(cluster.admin(), cluster.shardStore().joinIndices()).addTo(router);
-        new IndexEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), namedCuts).addTo(router);
+        new IndexEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), namedCuts, cluster.knownIndices())
+                .addTo(router);
         new CutEndpoints(namedCuts).addTo(router);
         new TemplateEndpoints(cluster.catalog(), cluster.admin()).addTo(router);
         new SnapshotEndpoints(snapshots).addTo(router);

@@ -148,9 +148,12 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> deleteIndex(String name, Runnable first) {
-        Optional<UUID> known = metadata.state().index(name).map(IndexInfo::uuid);
-        first.run();
+    public CompletableFuture<Void> deleteIndex(String name) {
+        return deleteIndex(name, metadata.state().index(name).map(IndexInfo::uuid));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteIndex(String name, Optional<UUID> known) {
         return run(() -> {
             long deadlineNanos = System.nanoTime() + DELETE_LIMIT.toNanos();
             ClusterState current = metadata.syncPatiently().get();

@@ -35,6 +35,7 @@ class LateChangesTest {
     private final Map<String, MetadataClient> clients = new TreeMap<>();
     private MetadataReplica replica;
     private InstantLog log;
+    private final Map<String, KnownIndices> known = new TreeMap<>();
 
     @BeforeEach
     void form(@TempDir Path folder) throws IOException {
@@ -48,6 +49,7 @@ class LateChangesTest {
             var client = new MetadataClient(
                     new NodeInfo(name, name, "", "", "", true, false), node, node, () -> Optional.of(VOTERS));
             clients.put(name, client);
+            known.put(name, new KnownIndices(client, node));
             client.start(_ -> true, () -> true, _ -> {});
         }
         sim.run(Duration.ofSeconds(2));
@@ -75,6 +77,41 @@ class LateChangesTest {
         assertThat(submit("n2", new Command.DeleteIndex("i", Optional.of(new UUID(0, 2)))))
                 .isCompletedExceptionally();
         assertThat(replica.state().indices()).containsKey("i");
+    }
+
+    @Test
+    void aRequestThatMayHaveWaitedThroughAPauseMeansNoIndexThatWasMadeMeanwhile() {
+        SimNode node = sim.node("n2").orElseThrow();
+        node.pause();
+        IndexInfo index = create(new UUID(0, 2));
+        for (int pauses = 0; pauses < 2; pauses++) {
+            sim.run(Duration.ofSeconds(5));
+            node.resume();
+            sim.run(Duration.ofSeconds(1));
+            assertThat(clients.get("n2").state().indices()).containsKey("i");
+            assertThat(known.get("n2").meantBy("i", node.nanoTime())).isEmpty();
+            node.pause();
+        }
+
+        node.resume();
+        sim.run(Duration.ofSeconds(3));
+
+        assertThat(known.get("n2").meantBy("i", node.nanoTime())).contains(index.uuid());
+    }
+
+    @Test
+    void anIndexThatIsMadeAfterAPauseIsMeantByAnyRequestThatIsReadLater() {
+        SimNode node = sim.node("n2").orElseThrow();
+        node.pause();
+        sim.run(Duration.ofSeconds(5));
+        node.resume();
+        sim.run(Duration.ofSeconds(1));
+        long earlierNanos = node.nanoTime();
+
+        IndexInfo index = create(new UUID(0, 2));
+
+        assertThat(known.get("n2").meantBy("i", earlierNanos)).isEmpty();
+        assertThat(known.get("n2").meantBy("i", node.nanoTime())).contains(index.uuid());
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.cutline.core.data.Mapping;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,16 +25,10 @@ public interface Admin {
      * Completes when no node can take a write to the index or answer from it. If that takes too long it fails with
      * UNAVAILABLE, and the {@link Deletion} goes on by itself.
      */
-    default CompletableFuture<Void> deleteIndex(String name) {
-        return deleteIndex(name, () -> {});
-    }
+    CompletableFuture<Void> deleteIndex(String name);
 
-    /**
-     * The same. It deletes no index but the one that this node knows by that name as it is called.
-     *
-     * @param first runs next, on the caller's thread. It may block, and throws to call the deletion off
-     */
-    CompletableFuture<Void> deleteIndex(String name, Runnable first);
+    /** The same. It fails with UNAVAILABLE if the name has any index but the one that is known. */
+    CompletableFuture<Void> deleteIndex(String name, Optional<UUID> known);
 
     /** Completes when an index that is being created takes writes, or fails with UNAVAILABLE after the timeout. */
     CompletableFuture<Void> awaitOpen(String name, Duration timeout);

@@ -1,6 +1,7 @@
 package io.cutline.server.net;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.BootClock;
 import io.cutline.net.transport.ChannelWriter;
 import io.cutline.net.transport.Strangers;
 import io.netty.buffer.ByteBuf;
@@ -45,6 +46,10 @@ public final class Client {
     private ChannelFuture lastWrite;
     private boolean leaving;
     private long leastCut;
+    private long requestReadNanos;
+
+    /** When a message last found the inbox empty. None that is there was read earlier. */
+    private volatile long filledNanos;
 
     /** For how long the request at hand waited for a thread. */
     private Duration waited = Duration.ZERO;
@@ -89,6 +94,7 @@ public final class Client {
             leaving = true;
             return receive(patience);
         }
+        requestReadNanos = betweenRequests ? filledNanos : requestReadNanos;
         // Once some input has been discarded, what follows it must not pass for the rest of a request.
         if (message == null || message == END || discarded) {
             ReferenceCountUtil.release(message);
@@ -114,6 +120,11 @@ public final class Client {
         if (!awaitLastWrite()) {
             throw new ClientGone();
         }
+    }
+
+    /** When the request at hand was read from the socket, by the {@link BootClock}. */
+    public long requestReadNanos() {
+        return requestReadNanos;
     }
 
     /** Where it connects from. */
@@ -241,6 +252,7 @@ public final class Client {
     }
 
     private synchronized void post(Object message) {
+        filledNanos = inbox.isEmpty() ? BootClock.nanoTime() : filledNanos;
         inbox.add(message);
         wakeIfDue();
     }

@@ -3,6 +3,7 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.meta.IndexRules;
+import io.cutline.cluster.meta.KnownIndices;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
@@ -15,7 +16,9 @@ import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 
 /** Creating, reading and deleting indices and changing their mappings and settings. */
@@ -24,8 +27,11 @@ public final class IndexEndpoints {
     private final Documents documents;
     private final Admin admin;
     private final NamedCuts namedCuts;
+    private final KnownIndices knownIndices;
 
-    public IndexEndpoints(Catalog catalog, Documents documents, Admin admin, NamedCuts namedCuts) {
+    public IndexEndpoints(
+            Catalog catalog, Documents documents, Admin admin, NamedCuts namedCuts, KnownIndices knownIndices) {
+        this.knownIndices = knownIndices;
         this.namedCuts = namedCuts;
         this.catalog = catalog;
         this.documents = documents;
@@ -100,12 +106,11 @@ public final class IndexEndpoints {
     private Reply delete(Request request) {
         String name = request.segment("index");
         try {
-            admin.deleteIndex(name, () -> {
-                        namedCuts.findThoseOf(name).join();
-                        // After a pause, the end of a connection is read a moment later than its request.
-                        request.client().requirePresent();
-                    })
-                    .join();
+            Optional<UUID> known = knownIndices.meantBy(name, request.client().requestReadNanos());
+            namedCuts.findThoseOf(name).join();
+            // After a pause, the end of a connection is read a moment later than its request.
+            request.client().requirePresent();
+            admin.deleteIndex(name, known).join();
         } catch (CompletionException e) {
             if (CutlineException.of(e).code() != ErrorCode.INDEX_NOT_FOUND) {
                 throw e;

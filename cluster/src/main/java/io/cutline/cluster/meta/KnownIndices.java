@@ -1,0 +1,77 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Since when this node has known each index, and so whether a request can have meant it. A request that waited in a socket while the
+ * node was paused looks new. So an index that was made meanwhile counts as known only once all such requests have been read.
+ * Thread-safe. See journal/bugs/122-abandoned-delete.md.
+ */
+public final class KnownIndices {
+    private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+
+    /** The creation of an index waits for a node that is silent for less. */
+    private static final Duration LEAST_PAUSE = Duration.ofSeconds(1);
+
+    private static final Duration TIME_TO_READ = Duration.ofSeconds(3);
+
+    private record Known(UUID index, long sinceNanos) {}
+
+    private final MetadataClient metadata;
+    private final Scheduler scheduler;
+    private Map<String, Known> byName = new HashMap<>();
+    private long awakeNanos;
+    private Optional<Long> wokenNanos = Optional.empty();
+
+    /** Call it before the client starts, and with that client's scheduler. */
+    public KnownIndices(MetadataClient metadata, Scheduler scheduler) {
+        this.metadata = metadata;
+        this.scheduler = scheduler;
+        awakeNanos = scheduler.nanoTime();
+        metadata.listen(this::see);
+        scheduler.repeat(LOOK_EVERY, this::now);
+    }
+
+    /** The index of this name, unless it may be newer than a request that was read at that time by the scheduler's clock. */
+    public synchronized Optional<UUID> meantBy(String name, long readNanos) {
+        now();
+        return Optional.ofNullable(byName.get(name))
+                .filter(known -> readNanos - known.sinceNanos() >= 0)
+                .map(Known::index);
+    }
+
+    private synchronized void see(ClusterState state) {
+        long now = now();
+        boolean isCatchingUp =
+                wokenNanos.filter(woken -> !metadata.hasCaughtUpWith(woken)).isPresent();
+        long sinceNanos = isCatchingUp ? now + TIME_TO_READ.toNanos() : now;
+        Map<String, Known> next = new HashMap<>();
+        for (IndexInfo index : state.indices().values()) {
+            Known old = byName.get(index.name());
+            next.put(
+                    index.name(),
+                    old != null && old.index().equals(index.uuid()) ? old : new Known(index.uuid(), sinceNanos));
+        }
+        byName = next;
+    }
+
+    /** Reads the clock, and so finds a pause on whichever thread wakes first. */
+    private synchronized long now() {
+        long now = scheduler.nanoTime();
+        if (now - awakeNanos > LEAST_PAUSE.toNanos()) {
+            wokenNanos = Optional.of(now);
+            byName.replaceAll((_, known) -> known.sinceNanos() - awakeNanos > 0
+                    ? new Known(known.index(), now + TIME_TO_READ.toNanos())
+                    : known);
+        }
+        awakeNanos = now;
+        return now;
+    }
+}
