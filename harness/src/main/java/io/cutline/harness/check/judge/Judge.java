@@ -19,6 +19,10 @@ public final class Judge {
         findings.measured(summary(events));
         new DocumentRules(events, ledger, findings).judge();
         timelines.judgeNumbers(findings);
+        ledger.entries()
+                .filter(entry -> entry.write().outcome().equals(new Event.Outcome.Unknown(true)))
+                .forEach(entry -> timelines.judgeOrderOfFailed(
+                        entry.applied(), entry.write().span().done(), findings));
         new CutRules(events, ledger, timelines, findings).judge();
         new FailureRules(events, findings).judge();
         if (timing) {

@@ -51,6 +51,17 @@ final class Timelines {
                 .filter(write -> moment.of(write) < before);
     }
 
+    /** A write that was answered with an error comes before every write to its shard that was sent after that answer. */
+    void judgeOrderOfFailed(Applied failed, long answered, Findings findings) {
+        Applied last = shards.get(failed.shard()).lastSentUpTo(failed.seqNo()).orElseThrow();
+        findings.check(
+                Promise.DURABLE,
+                "writes that were applied though they failed",
+                last.sent() <= answered,
+                () -> "%s failed at %s, yet came after %s"
+                        .formatted(describe(failed), Span.seconds(answered), describe(last)));
+    }
+
     /** No two writes share a number, and none has a lower one than a write that was revealed before it was sent. */
     void judgeNumbers(Findings findings) {
         for (Timeline timeline : shards.values()) {

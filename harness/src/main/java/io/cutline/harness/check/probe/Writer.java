@@ -75,8 +75,10 @@ final class Writer implements Runnable {
         long sent = notebook.now();
         Consumer<Outcome> note = outcome -> notebook.add(
                 new Event.Write(new Span(node, sent, notebook.now()), document.key(), kind, token, waitFor, outcome));
+        boolean answered = false;
         try {
             RestClient.Response response = send(document, kind, token, waitFor);
+            answered = true;
             if (response.ok()) {
                 return saved(document.key(), token, response.json(), note);
             }
@@ -89,7 +91,7 @@ final class Writer implements Runnable {
                 return afterBackOff(document);
             }
         }
-        note.accept(new Outcome.Unknown());
+        note.accept(new Outcome.Unknown(answered));
         return afterBackOff(newDocument());
     }
 

@@ -36,7 +36,8 @@ public sealed interface Event {
 
         record Refused(int status) implements Outcome {}
 
-        record Unknown() implements Outcome {}
+        /** @param answered whether the node said so, with a 5xx */
+        record Unknown(boolean answered) implements Outcome {}
     }
 
     /**

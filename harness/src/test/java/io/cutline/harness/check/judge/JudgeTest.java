@@ -44,7 +44,7 @@ class JudgeTest {
             saved(200, B1, 1),
             new Event.Write(span(300), A, Kind.UPDATE, A2.token(), true, new Outcome.Saved(A2, 2)),
             new Event.Write(span(400), A, Kind.IF_OUTDATED, REFUSED_TOKEN, false, new Outcome.Refused(409)),
-            new Event.Write(span(500), B, Kind.INDEX, DOUBTFUL_TOKEN, false, new Outcome.Unknown()),
+            new Event.Write(span(500), B, Kind.INDEX, DOUBTFUL_TOKEN, false, new Outcome.Unknown(true)),
             read(250, Mode.REFRESH, cut(0, -1), 100, A1),
             read(260, Mode.LATEST, cut(0, 0), 0, A1, B1),
             after(cut(0, 0), 270, Mode.REPEAT, cut(0, 0), A1, B1),
@@ -241,6 +241,20 @@ class JudgeTest {
         assertThat(Judge.of(Stream.concat(HONEST.stream(), Stream.of(failed)).toList(), false)
                         .broken())
                 .containsExactly(Promise.AVAILABLE);
+    }
+
+    @Test
+    void onlyAWriteThatGotNoAnswerMayComeAfterALaterOne() {
+        Version late = new Version(new Key("left", "late"), 0, 3, 7);
+        for (boolean answered : List.of(false, true)) {
+            List<Event> record = List.of(
+                    new Event.Write(
+                            span(800), late.key(), Kind.INDEX, late.token(), false, new Outcome.Unknown(answered)),
+                    saved(900, new Version(new Key("left", "later"), 0, 2, 6), 1),
+                    get(1_000, late, 1, false));
+            assertThat(Judge.of(record, false).broken())
+                    .containsExactlyElementsOf(answered ? List.of(Promise.DURABLE) : List.of());
+        }
     }
 
     private static Arguments lie(Promise promise, String story, Event... events) {
