@@ -6,6 +6,7 @@ import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
@@ -122,7 +123,8 @@ public final class StartCheck {
                 CheckedFile.write(folder.stopToken(), Long.class, new SecureRandom().nextLong());
                 List<LastServed> notes = new ArrayList<>();
                 for (LastServed note : due) {
-                    notes.add(note.stoppedAt(lastWriteOf(note.group())));
+                    notes.add(note.stoppedAt(
+                            WireLevel.allows(8) ? lastWriteOf(note.group()) : lastLoggedWriteOf(note.group())));
                 }
                 metadata.submit(new Command.NoteStops(notes))
                         .orTimeout(NOTE_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
@@ -133,13 +135,15 @@ public final class StartCheck {
         }
     }
 
-    /** The notes that builds of format 7 stored go by the log alone. */
+    /** The notes from below wire level 8 go by the log alone, as builds of format 7 do. */
     private boolean matches(LastServed note) throws IOException {
         UUID group = note.group();
         return note.vouchesFor(self.transport(), lastWriteOf(group))
-                || note.vouchesFor(
-                        self.transport(),
-                        stopAt(LastWrite.inLogOf(folder.replica(group).path(), group)));
+                || note.vouchesFor(self.transport(), lastLoggedWriteOf(group));
+    }
+
+    private LastServed.Stop lastLoggedWriteOf(UUID group) throws IOException {
+        return stopAt(LastWrite.inLogOf(folder.replica(group).path(), group));
     }
 
     private LastServed.Stop lastWriteOf(UUID group) throws IOException {
