@@ -161,7 +161,8 @@ class AcceptedLossTest {
                     .putMapping("a", new Mapping(List.of(), Map.of(Mapping.ROOT, Mapping.Dynamic.TRUE), "", 0, 0))
                     .join();
             IndexInfo index = cluster.admin()
-                    .offerFields("a", List.of(new Mapping.Field("price", FieldType.DOUBLE)))
+                    .offerFields(
+                            cluster.state().requireIndex("a"), List.of(new Mapping.Field("price", FieldType.DOUBLE)))
                     .join();
             assertThat(index.mapping().field("price")).contains(price);
             assertThat(cluster.node(2).documents().groupMappings(index).join()).containsOnly(index.mapping());

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,33 @@ class AdminTest {
 
     @TempDir
     Path root;
+
+    @Test
+    @Execution(CONCURRENT)
+    void fieldsThatWereTypedForADeletedIndexAreToBeSentAgainAndReachNoOther() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            Mapping dynamic = new Mapping(List.of(), Map.of(Mapping.ROOT, Mapping.Dynamic.TRUE), "", 0, 0);
+            cluster.admin().createIndex("a", IndexSettings.DEFAULT, dynamic).join();
+            IndexInfo first = cluster.state().requireIndex("a");
+            cluster.admin().deleteIndex("a").join();
+            assertRefused(
+                    cluster.admin().offerFields(first, MAPPING.fields()).thenAccept(_ -> {}), ErrorCode.UNAVAILABLE);
+
+            cluster.admin().createIndex("a", IndexSettings.DEFAULT, dynamic).join();
+            assertRefused(
+                    cluster.admin().offerFields(first, MAPPING.fields()).thenAccept(_ -> {}), ErrorCode.UNAVAILABLE);
+
+            IndexInfo second = cluster.state().requireIndex("a");
+            assertThat(second.mapping().fields()).isEmpty();
+            assertThat(cluster.admin()
+                            .offerFields(second, MAPPING.fields())
+                            .join()
+                            .mapping()
+                            .field("n"))
+                    .isPresent();
+        }
+    }
 
     @Test
     @Execution(CONCURRENT)

@@ -14,6 +14,7 @@ import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.AccessChange;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.AliasChange;
+import io.cutline.net.state.Asker;
 import io.cutline.net.state.Author;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.Deletion;
@@ -211,33 +212,51 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> putMapping(String index, Mapping added) {
-        return run(() ->
-                changeMapping(index, added.fields(), held -> new Command.PutMapping(index, added, held.revision())));
+        return run(() -> changeMapping(
+                index,
+                Optional.empty(),
+                added.fields(),
+                held -> new Command.PutMapping(index, added, held.revision())));
     }
 
     @Override
-    public CompletableFuture<IndexInfo> offerFields(String index, List<Mapping.Field> fields) {
-        return supply(
-                () -> changeMapping(index, List.of(), held -> new Command.OfferFields(index, held.inPlaceOf(fields))));
+    public CompletableFuture<IndexInfo> offerFields(IndexInfo index, List<Mapping.Field> fields) {
+        return supply(() -> changeMapping(
+                        index.name(),
+                        Optional.of(index.uuid()),
+                        List.of(),
+                        held -> new Command.OfferFields(index.name(), held.inPlaceOf(fields))))
+                .exceptionally(failure -> {
+                    // Never "no such index": the writer's name may mean another by now, or a template may make one.
+                    CutlineException coded = CutlineException.of(failure);
+                    throw coded.code() == ErrorCode.INDEX_NOT_FOUND
+                            ? ErrorCode.UNAVAILABLE.error("index [", index.name(), "] was deleted or replaced")
+                            : coded;
+                });
     }
 
     @Override
     public CompletableFuture<Void> keepDeletes(String index, long millis) {
-        return run(
-                () -> changeMapping(index, List.of(), held -> new Command.KeepDeletes(index, millis, held.revision())));
+        return run(() -> changeMapping(
+                index, Optional.empty(), List.of(), held -> new Command.KeepDeletes(index, millis, held.revision())));
     }
 
     /**
      * Shards keep the fields that a loss of metadata has made it forget, and their values can be read as no other type. So after a rescue
      * the groups take new fields first. They are asked again afterwards, as a node that is cut off may still send a forgotten one.
      *
+     * @param known the index by whose rules the change was made, if any
      * @param declared must agree with the groups even if the metadata has them already
      */
-    private IndexInfo changeMapping(String index, List<Mapping.Field> declared, Function<HeldMappings, Command> given)
+    private IndexInfo changeMapping(
+            String index, Optional<UUID> known, List<Mapping.Field> declared, Function<HeldMappings, Command> given)
             throws InterruptedException, ExecutionException {
         boolean rescued = metadata.syncPatiently().get().metadata().rescue().number() > 0;
-        HeldMappings held = heldMappings(awaitOpen(index));
+        IndexInfo open = awaitOpen(index);
+        UUID meant = known.orElse(open.uuid());
+        HeldMappings held = heldMappings(open);
         Command command = given.apply(held);
+        metadata.state().requireNoOtherIndex(index, Optional.of(meant));
         ClusterState state = metadata.state();
         IndexInfo wanted = command.applyTo(state).requireIndex(index);
         List<Mapping.Field> fields = Stream.concat(
@@ -255,10 +274,13 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             heldMappings(wanted).refuseClashes(fields);
         }
         // A node that lacked the field would leave it out of *, and could take its name for an outer query's column.
-        CompletableFuture<Void> known = metadata.spreadToLeased(change(command));
+        CompletableFuture<Void> spread = metadata.spreadToLeased(change(command));
         IndexInfo changed = awaitOpen(index);
+        if (!changed.uuid().equals(meant)) {
+            throw ErrorCode.UNAVAILABLE.error("index [", index, "] was replaced meanwhile");
+        }
         documents.pushMapping(changed).get();
-        known.get();
+        spread.get();
         return changed;
     }
 
@@ -416,7 +438,8 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
      */
     private CompletableFuture<Void> override(Action action) {
         long start = BootClock.nanoTime();
-        return run(() -> lookAgainOnConflict(start, action));
+        // It takes several entries, and one that stopped halfway would leave groups frozen.
+        return Asker.THE_NODE.call(() -> run(() -> lookAgainOnConflict(start, action)));
     }
 
     private static void lookAgainOnConflict(long startNanos, Action action)
@@ -543,12 +566,13 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private <T> CompletableFuture<T> supply(Task<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         try {
+            Asker asker = Asker.current();
             Future<?> running = threads.submit(() -> {
                 try {
-                    result.complete(task.run());
+                    result.complete(asker.call(task::run));
                 } catch (InterruptedException e) {
                     result.completeExceptionally(stopping());
-                } catch (ExecutionException | RuntimeException e) {
+                } catch (Exception e) {
                     result.completeExceptionally(CutlineException.of(e));
                 }
             });

@@ -7,6 +7,7 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Codec;
+import io.cutline.net.state.Asker;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.Deletion;
@@ -230,7 +231,7 @@ public final class MetadataClient implements Catalog {
 
     /**
      * Applies a command once, however often it has to be sent. Gives the version of a state that shows it. If no leader answers,
-     * the command is applied before any that is submitted afterwards, or never.
+     * the command is applied before any that is submitted afterwards, or never. It is not sent once the current {@link Asker} has gone.
      */
     public CompletableFuture<Long> submit(Command command) {
         return submit(command, () -> true, search.pace().down())
@@ -248,19 +249,37 @@ public final class MetadataClient implements Catalog {
     private CompletableFuture<Optional<Long>> submit(Command command, BooleanSupplier isFresh, Duration timeout) {
         UUID id = UUID.randomUUID();
         long deadlineNanos = scheduler.nanoTime() + CHANGE_PATIENCE.toNanos();
-        Function<String, MetadataMachine.Request> requestTo =
-                node -> new MetadataMachine.Request(id, command, 0, Optional.of(timePassedBy(node, deadlineNanos)));
+        Asker asker = Asker.current();
         CompletableFuture<Optional<MetadataMachine.Outcome>> reply = new CompletableFuture<>();
         Scheduler.Timer timer = scheduler.schedule(CHANGE_PATIENCE, () -> reply.complete(Optional.empty()));
         reply.whenComplete((_, _) -> timer.cancel());
         attempt(
-                node -> isFresh.getAsBoolean()
-                        ? transport
-                                .call(node, MetadataCalls.SUBMIT, requestTo.apply(node), timeout)
-                                .thenApply(Optional::of)
-                        : CompletableFuture.completedFuture(Optional.empty()),
+                node -> isStillAskedFor(asker, node, timeout).thenCompose(isAskedFor -> {
+                    if (!isAskedFor || !isFresh.getAsBoolean()) {
+                        return CompletableFuture.completedFuture(Optional.empty());
+                    }
+                    // A client may hang up at any time, so what is sent for one lasts only as long as this attempt.
+                    long spareNanos = asker.equals(Asker.THE_NODE)
+                            ? 0
+                            : Math.max(0, deadlineNanos - scheduler.nanoTime() - timeout.toNanos());
+                    var request = new MetadataMachine.Request(
+                            id, command, 0, Optional.of(timePassedBy(node, deadlineNanos - spareNanos)));
+                    return transport
+                            .call(node, MetadataCalls.SUBMIT, request, timeout)
+                            .thenApply(Optional::of);
+                }),
                 reply);
         return reply.thenApply(outcome -> outcome.map(MetadataClient::versionOf));
+    }
+
+    /** The leader must answer first, or the change could wait in a broken link while its client gives up. */
+    private CompletableFuture<Boolean> isStillAskedFor(Asker asker, String leader, Duration timeout) {
+        return asker.equals(Asker.THE_NODE)
+                ? CompletableFuture.completedFuture(true)
+                : transport
+                        .call(leader, MetadataCalls.SYNC, syncFrom(versionedState), timeout)
+                        .thenCompose(_ -> asker.presence().get())
+                        .thenApplyAsync(isPresent -> isPresent, scheduler);
     }
 
     private LeaderTime timePassedBy(String leader, long ownNanos) {

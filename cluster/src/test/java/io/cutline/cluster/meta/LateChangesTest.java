@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
+import io.cutline.net.state.Asker;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -136,6 +138,23 @@ class LateChangesTest {
         sim.run(Duration.ofMinutes(2));
 
         assertThat(replica.state().nodes().get("n1").draining()).isFalse();
+    }
+
+    @Test
+    void aChangeIsNotSentOnceItsClientHasGone() {
+        AtomicBoolean isPresent = new AtomicBoolean(true);
+        Asker asker = new Asker(() -> CompletableFuture.completedFuture(isPresent.get()));
+        assertThat(asker.call(() -> submit("n2", new Command.Drain("n1", true))))
+                .isCompleted();
+        sim.network().slowDown("n2", Duration.ofSeconds(8));
+        CompletableFuture<Long> abandoned = asker.call(() -> submit("n2", new Command.Drain("n1", false)));
+
+        isPresent.set(false);
+        sim.network().heal();
+        sim.run(MetadataClient.CHANGE_PATIENCE);
+
+        assertThat(abandoned).isCompletedExceptionally();
+        assertThat(replica.state().nodes().get("n1").draining()).isTrue();
     }
 
     @Test

@@ -48,8 +48,8 @@ public interface Admin {
         return putMapping(index, new Mapping(fields));
     }
 
-    /** Maps new fields of a dynamic index, unless others have taken their names, and gives the index as it then is. */
-    CompletableFuture<IndexInfo> offerFields(String index, List<Mapping.Field> fields);
+    /** Maps new fields of a dynamic index, unless others have taken their names, and gives the index as it then is. Fails with UNAVAILABLE if it has gone. */
+    CompletableFuture<IndexInfo> offerFields(IndexInfo index, List<Mapping.Field> fields);
 
     /** Sets {@code gc_deletes}, where 0 unsets it. It holds for every write sent afterwards. */
     CompletableFuture<Void> keepDeletes(String index, long millis);

@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Rights;
+import io.cutline.net.state.Asker;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import io.cutline.server.net.ClientGone;
@@ -129,6 +130,9 @@ public final class HttpProtocol implements Protocol {
             }
             // A client that has given up may have sent later requests elsewhere, which this one must not undo.
             client.requirePresent();
+            if (route.audited()) {
+                Asker.current().requirePresent().join();
+            }
             Reply reply = route.audited()
                     ? Trail.change(route.endpoint(), request)
                     : route.endpoint().answer(request);

@@ -2,6 +2,7 @@ package io.cutline.server.net;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.BootClock;
+import io.cutline.net.state.Asker;
 import io.cutline.net.transport.ChannelWriter;
 import io.cutline.net.transport.Strangers;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,6 +162,20 @@ public final class Client {
         }
     }
 
+    /** After a pause, the end of a connection is read later than its request. So this lets the network thread poll once more. */
+    private CompletableFuture<Boolean> isSurelyPresent() {
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        try {
+            channel.eventLoop()
+                    .execute(() -> channel.eventLoop()
+                            .schedule(() -> {}, 1, TimeUnit.MILLISECONDS)
+                            .addListener(_ -> answer.complete(channel.isActive())));
+        } catch (RejectedExecutionException _) {
+            answer.complete(false);
+        }
+        return answer;
+    }
+
     /** Throws OVERLOADED if the request at hand has waited too long for a thread, and a crowd waits behind it. */
     public void requireTimely() {
         if (lobby.isOverdue(waited)) {
@@ -229,7 +245,7 @@ public final class Client {
     private void serve(Duration waitedForThread) {
         waited = waitedForThread;
         try {
-            protocol.serve(this);
+            new Asker(this::isSurelyPresent).run(() -> protocol.serve(this));
         } catch (ClientGone _) {
             LOG.debug("{} has gone", channel.remoteAddress());
         } catch (RuntimeException e) {

@@ -108,8 +108,7 @@ public final class IndexEndpoints {
         try {
             Optional<UUID> known = knownIndices.meantBy(name, request.client().requestReadNanos());
             namedCuts.findThoseOf(name).join();
-            // After a pause, the end of a connection is read a moment later than its request.
-            request.client().requirePresent();
+
             admin.deleteIndex(name, known).join();
         } catch (CompletionException e) {
             if (CutlineException.of(e).code() != ErrorCode.INDEX_NOT_FOUND) {

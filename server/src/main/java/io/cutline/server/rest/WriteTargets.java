@@ -138,7 +138,7 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
         if (found.isEmpty()) {
             return index;
         }
-        IndexInfo wider = admin.offerFields(index.name(), found).join();
+        IndexInfo wider = admin.offerFields(index, found).join();
         String mapped = found.stream()
                 .map(Mapping.Field::name)
                 .filter(field -> wider.mapping().field(field).isPresent())

@@ -12,6 +12,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
+import io.cutline.net.state.Asker;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.server.http.Json;
 import io.cutline.shard.Write;
@@ -42,6 +43,7 @@ final class DeleteByQuery {
     private final Targets targets;
     private final Documents documents;
     private final Caller caller;
+    private final Asker asker = Asker.current();
     private final Sql matches;
     private final Deleter deleter;
     private final long mostDocuments;
@@ -163,6 +165,7 @@ final class DeleteByQuery {
             throw ErrorCode.CUT_UNAVAILABLE.error(
                     "index [", index.name(), "] has been replaced, or has lost writes, since it was read");
         }
+        asker.requirePresent().join();
         return documents.write(now, deletes).join();
     }
 

@@ -1,0 +1,39 @@
+package io.cutline.net.state;
+
+import io.cutline.core.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The client for whom a thread works. One that has hung up may have made later changes through another node, which its request must not
+ * undo. So a change asks for it last, after every wait. See journal/bugs/122-abandoned-delete.md.
+ */
+public record Asker(Supplier<CompletableFuture<Boolean>> presence) {
+    /** For work that needs no client. */
+    public static final Asker THE_NODE = new Asker(() -> CompletableFuture.completedFuture(true));
+
+    private static final ScopedValue<Asker> CURRENT = ScopedValue.newInstance();
+
+    public static Asker current() {
+        return CURRENT.orElse(THE_NODE);
+    }
+
+    /** Makes this the {@link #current} one meanwhile. */
+    public <T, X extends Throwable> T call(ScopedValue.CallableOp<T, X> work) throws X {
+        return ScopedValue.where(CURRENT, this).call(work);
+    }
+
+    /** Likewise. */
+    public void run(Runnable work) {
+        ScopedValue.where(CURRENT, this).run(work);
+    }
+
+    /** Fails with UNAVAILABLE if it has hung up. */
+    public CompletableFuture<Void> requirePresent() {
+        return presence.get().thenAccept(isPresent -> {
+            if (!isPresent) {
+                throw ErrorCode.UNAVAILABLE.error("the client has gone");
+            }
+        });
+    }
+}
