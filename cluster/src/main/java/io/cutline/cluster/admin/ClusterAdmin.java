@@ -255,8 +255,8 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         IndexInfo open = awaitOpen(index);
         UUID meant = known.orElse(open.uuid());
         HeldMappings held = heldMappings(open);
-        Command command = given.apply(held);
-        metadata.state().requireNoOtherIndex(index, Optional.of(meant));
+        Command plain = given.apply(held);
+        Command command = new Command.Together(List.of(new Command.RequireIndex(index, meant), plain));
         ClusterState state = metadata.state();
         IndexInfo wanted = command.applyTo(state).requireIndex(index);
         List<Mapping.Field> fields = Stream.concat(
@@ -274,7 +274,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             heldMappings(wanted).refuseClashes(fields);
         }
         // A node that lacked the field would leave it out of *, and could take its name for an outer query's column.
-        CompletableFuture<Void> spread = metadata.spreadToLeased(change(command));
+        CompletableFuture<Void> spread = metadata.spreadToLeased(change(WireLevel.allows(8) ? command : plain));
         IndexInfo changed = awaitOpen(index);
         if (!changed.uuid().equals(meant)) {
             throw ErrorCode.UNAVAILABLE.error("index [", index, "] was replaced meanwhile");

@@ -527,6 +527,17 @@ public sealed interface Command {
         }
     }
 
+    /** Changes nothing. It keeps the steps that it is {@link Together} with from another index of that name. */
+    @Since(8)
+    @Tag(26)
+    record RequireIndex(String name, UUID meant) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            state.requireNoOtherIndex(name, Optional.of(meant));
+            return state;
+        }
+    }
+
     /** Gives up the restore of an index, unless that has opened. */
     @Tag(83)
     record FailRestore(UUID index, String reason) implements Command {

@@ -10,6 +10,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.state.Doubt;
+import io.cutline.net.state.GroupInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -166,6 +168,13 @@ public final class ReplicaManager implements AutoCloseable {
                     .forEach(group -> replica(group).drop());
         }
         applied = known;
+        context.metadata()
+                .reportStalled(known.replicas().values().stream()
+                        .map(ReplicaAssignment::group)
+                        .filter(group -> group.shardCount() > 0 && group.started())
+                        .map(GroupInfo::id)
+                        .filter(group -> !replica(group).seesProgress())
+                        .collect(Collectors.toCollection(TreeSet::new)));
     }
 
     /** Whether the group is being deleted, and this node has no replica of it open and will open none. Never waits. */
