@@ -13,4 +13,6 @@ repositories all used it, and so does Lucene's own commit, through `syncMetaData
 
 **Cost.** A data folder or repository needs a file system that can sync folders.
 
-**Left.** The syncs inside Ratis were not examined. By reading, `DataFolder.vouch` and `ReplicaFolder.noteLeaving` skip the sync when they are tried again.
+**Left.** The syncs inside Ratis were not examined.
+
+**Later.** A mark whose sync had failed passed for done at the next try, since its file was there. `Durable.mark` syncs it again (`DurableTest.soIsASecondTryAtAMark`).

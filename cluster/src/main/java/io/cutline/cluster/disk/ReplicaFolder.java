@@ -82,15 +82,7 @@ public final class ReplicaFolder {
     }
 
     public void set(Mark mark, boolean present) throws IOException {
-        if (has(mark) == present) {
-            return;
-        }
-        if (present) {
-            Files.createFile(file(mark));
-        } else {
-            Files.delete(file(mark));
-        }
-        Durable.syncFolder(path);
+        Durable.mark(file(mark), present);
     }
 
     private Path file(Mark mark) {
@@ -175,12 +167,8 @@ public final class ReplicaFolder {
     }
 
     public void noteLeaving() throws IOException {
-        if (!hasLeft()) {
-            Path notes = Files.createDirectories(left.getParent());
-            Durable.syncFolder(notes.getParent());
-            Files.createFile(left);
-            Durable.syncFolder(notes);
-        }
+        Durable.syncFolder(Files.createDirectories(left.getParent()).getParent());
+        Durable.mark(left, true);
     }
 
     public void deleteAside() throws IOException {
