@@ -107,6 +107,14 @@ public final class NamedCuts {
                                 index,
                                 "] is in a named cut that the metadata has forgotten. ",
                                 "It is listed again, and can be deleted, once all shards have leaders");
+                    } else if (found.filter(survey -> survey.heardNothingOf(index))
+                            .isPresent()) {
+                        throw ErrorCode.UNAVAILABLE.error(
+                                "index [",
+                                index,
+                                "] may be in a named cut that the metadata has forgotten, and none of its shards answers. ",
+                                "Start its nodes, or first run: cutline admin accept-data-loss ",
+                                index);
                     }
                 });
     }

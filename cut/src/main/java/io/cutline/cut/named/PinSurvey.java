@@ -60,6 +60,12 @@ final class PinSurvey {
         return placesOf(index).allMatch(reports::containsKey);
     }
 
+    /** Whether an index of this name was asked, and none of its shards has answered. */
+    boolean heardNothingOf(String name) {
+        return indices.stream()
+                .anyMatch(index -> index.name().equals(name) && placesOf(index).noneMatch(reports::containsKey));
+    }
+
     List<UUID> pinsThat(Predicate<Pins.Pin> pass) {
         return indices.stream()
                 .flatMap(this::pinsOf)

@@ -145,11 +145,10 @@ class NamedCutSimulationTest {
                     .thenRun(() -> deleted.addAll(found));
         }
 
-        /** Only as far as the metadata's verdict. A group that does not answer cannot tell of a cut that the metadata has forgotten. */
+        /** Only as far as the metadata's verdict. */
         private void tryToDeleteIndex(String name) {
             List<NamedCut> before = List.copyOf(promised);
             world.callsFail = false;
-            world.silentGroups.clear();
             CompletableFuture<?> verdict = anyNode()
                     .named
                     .findThoseOf(name)
