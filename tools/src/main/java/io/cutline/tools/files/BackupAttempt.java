@@ -51,12 +51,14 @@ final class BackupAttempt {
         copyTombstones();
         JsonNode aliases = aliases();
         String taken = Instant.now().toString();
+        reader.holdNextCut();
         // The first row shows that the cut has been taken.
         Map<String, Fingerprint> contents = reader.read(columns, document -> {
             defineOnce(aliases);
             writer.add(document);
         });
         Definitions defined = defineOnce(aliases);
+        reader.releaseCut();
         JsonNode cut = reader.cut();
         List<Manifest.Index> indices = new ArrayList<>();
         for (String name : names) {
@@ -83,7 +85,7 @@ final class BackupAttempt {
         return fieldsOf(name, "", index);
     }
 
-    /** On both sides of the cut, and close to it, since they expire. */
+    /** On both sides of the cut, and close to it, since they expire. One that is overwritten is kept only while the cut is held. */
     private void copyTombstones() throws IOException {
         for (Tombstones each : tombstones) {
             each.copyTo(writer);

@@ -55,11 +55,26 @@ final class CutReader implements AutoCloseable {
         this.node = node;
         // Rows stream, so a long silence means that the node hangs, or its machine is gone.
         connection = node.connect(Map.of("socketTimeout", Long.toString(Importer.PATIENCE.toSeconds())));
-        try (Statement statement = connection.createStatement()) {
-            statement.execute("SET statement_timeout = 0; SET cutline.freshness = latest; SET cutline.cache = off");
+        try {
+            execute("SET statement_timeout = 0; SET cutline.freshness = latest; SET cutline.cache = off");
         } catch (SQLException e) {
             connection.close();
             throw e;
+        }
+    }
+
+    /** The cut of the next read outlasts its statement, which may end on the node before its first row is seen here. */
+    void holdNextCut() throws SQLException {
+        execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    }
+
+    void releaseCut() throws SQLException {
+        execute("COMMIT");
+    }
+
+    private void execute(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
         }
     }
 
