@@ -7,20 +7,17 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.Repository;
 import io.cutline.net.state.Restoring;
-import io.cutline.snapshot.archive.Damaged;
 import io.cutline.snapshot.archive.Manifest;
 import io.cutline.snapshot.archive.Piece;
 import io.cutline.snapshot.archive.SideBySide;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -31,14 +28,9 @@ import org.slf4j.LoggerFactory;
 final class Fetcher implements Seed.Source {
     private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
 
-    /** A restore is given up once a replica has failed for this long, and has got no shard further. */
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
-
     private final Parts parts;
     private final Streams streams = new Streams();
-
-    /** By group. */
-    private final Map<UUID, Long> failingSinceNanos = new ConcurrentHashMap<>();
+    private final Setbacks setbacks = new Setbacks();
 
     Fetcher(Parts parts) {
         this.parts = parts;
@@ -55,29 +47,44 @@ final class Fetcher implements Seed.Source {
                         .orElse(true);
         try {
             if (goesOn.getAsBoolean()) {
-                return Optional.of(fetch(index.restoring().orElseThrow(), group, folders, goesOn));
+                return Optional.of(fetchShards(index, group, folders, goesOn));
             }
         } catch (CancellationException _) {
             LOG.debug("Group {} is no longer to be restored here", group.id());
         } catch (IOException | RuntimeException e) {
-            long failingNanos =
-                    System.nanoTime() - failingSinceNanos.computeIfAbsent(group.id(), _ -> System.nanoTime());
-            if (!(e instanceof Damaged) && failingNanos < PATIENCE.toNanos()) {
+            if (!isInTouch()) {
+                setbacks.forget(index.uuid());
+                throw e;
+            } else if (!setbacks.isHopeless(index.uuid(), e, System.nanoTime())) {
                 throw e;
             }
-            String reason = "on node " + parts.transport().self() + ", " + Parts.reasonOf(e);
-            LOG.warn("Giving up the restore of index [{}]: {}", index.name(), reason);
-            parts.node()
-                    .admin()
-                    .submit(new Command.FailRestore(index.uuid(), reason))
-                    .join();
+            giveUp(index, group, Parts.reasonOf(e));
         }
-        failingSinceNanos.remove(group.id());
         return Optional.empty();
     }
 
-    private long[] fetch(Restoring source, GroupInfo group, IntFunction<Path> folders, BooleanSupplier wanted)
+    /** A node that is cut off waits for its network, however long that takes. */
+    private boolean isInTouch() {
+        return parts.node()
+                .catalog()
+                .sync()
+                .handle((_, failure) -> failure == null)
+                .join();
+    }
+
+    private void giveUp(IndexInfo index, GroupInfo group, String reason) {
+        LOG.warn("Giving up this node's part in the restore of index [{}]: {}", index.name(), reason);
+        String self = parts.transport().self();
+        var failure = new Command.FailRestore(index.uuid(), "on node " + self + ", " + reason);
+        parts.node()
+                .admin()
+                .submitPlanned(state -> Setbacks.outcome(state, group.id(), self, failure, new SecureRandom()))
+                .join();
+    }
+
+    private long[] fetchShards(IndexInfo index, GroupInfo group, IntFunction<Path> folders, BooleanSupplier wanted)
             throws IOException {
+        Restoring source = index.restoring().orElseThrow();
         Manifest manifest =
                 parts.archive(repositoryOf(source)).manifest(new Piece(source.snapshotId(), source.manifest()));
         List<Integer> numbers = IntStream.range(group.firstShard(), group.firstShard() + group.shardCount())
@@ -97,8 +104,11 @@ final class Fetcher implements Seed.Source {
                             wanted,
                             pace -> {
                                 new ShardCopy(parts.archive(repository), pace)
-                                        .fetch(shards.get(number), folders.apply(number));
-                                return failingSinceNanos.remove(group.id());
+                                        .fetch(
+                                                shards.get(number),
+                                                folders.apply(number),
+                                                () -> setbacks.forget(index.uuid()));
+                                return number;
                             });
                 });
         return shards.values().stream().mapToLong(Manifest.Shard::seqNo).toArray();

@@ -133,12 +133,16 @@ public final class Making {
             ended = Ended.failed(System.currentTimeMillis(), Parts.reasonOf(e), tally());
         }
         try {
-            archive.end(snapshot, ended);
+            ended = archive.end(snapshot, ended);
         } catch (IOException e) {
             LOG.warn("Could not record the end of {}: {}", snapshot, Parts.reasonOf(e));
             throw e;
         }
+        boolean recorded = archive.ended(snapshot).isPresent();
         boolean deleted = archive.begun(snapshot).isEmpty();
+        if (!recorded && !deleted) {
+            throw new IOException("it has not kept the end of " + snapshot);
+        }
         tidy(deleted || ended.failure().isPresent() || gathering.hasRetried());
         if (deleted || ended.failure().isPresent()) {
             throw ErrorCode.SNAPSHOT_FAILED.error(
@@ -168,16 +172,21 @@ public final class Making {
         Map<UUID, Manifest> manifests = Maps.transformValues(pending, CompletableFuture::join);
         archive.requireWhole(manifests.values());
         Map<UUID, Piece> pieces = ImmutableMap.copyOf(archive.each(
-                manifests.keySet(),
-                index -> Map.entry(index, archive.putRecord(Manifest.class, snapshot.id(), manifests.get(index)))));
+                manifests.keySet(), index -> Map.entry(index, putChecked(Manifest.class, manifests.get(index)))));
         Definitions definitions = new Definitions(
                 request.withGlobalState() ? moment.state().templates() : List.of(),
                 SavedViews.over(
                         moment.state(),
                         moment.indices().stream().map(IndexInfo::name).toList(),
                         true));
-        Piece defined = archive.putRecord(Definitions.class, snapshot.id(), definitions);
+        Piece defined = putChecked(Definitions.class, definitions);
         return new Ended(System.currentTimeMillis(), Optional.empty(), tally(), pieces, Optional.of(defined));
+    }
+
+    private <T> Piece putChecked(Class<T> type, T value) throws IOException {
+        Piece piece = archive.putRecord(type, snapshot.id(), value);
+        archive.getRecord(type, piece);
+        return piece;
     }
 
     private void awaitUnlessDeleted(CompletableFuture<Void> all) {

@@ -23,12 +23,18 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Copies one shard's files to a repository, or back. For one thread. */
 final class ShardCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardCopy.class);
+
     /** Lucene begins a file with the random id of its segment or commit, and ends it with a checksum of the whole. */
     private static final int FINGERPRINT_BYTES = 256;
 
@@ -44,7 +50,7 @@ final class ShardCopy {
         this.pace = pace;
     }
 
-    /** Commits a shard that has reached {@code seqNo}, and sends those of its files that are not among the {@code known}. */
+    /** Commits a shard that has reached {@code seqNo}, and sends those of its files that are not among the {@code known}, or are damaged there. */
     List<Manifest.File> send(UUID snapshot, Shard shard, Path folder, long seqNo, List<Manifest.File> known)
             throws IOException {
         shard.commit();
@@ -69,11 +75,29 @@ final class ShardCopy {
         for (Manifest.File file : known) {
             if (file.name().equals(name)
                     && file.bytes() == bytes
-                    && file.fingerprint().equals(fingerprint)) {
+                    && file.fingerprint().equals(fingerprint)
+                    && isSound(file)) {
                 return file;
             }
         }
         return new Manifest.File(name, bytes, fingerprint, sendPieces(snapshot, path, bytes));
+    }
+
+    /** Reads a file in the repository as a restore would. */
+    private boolean isSound(Manifest.File file) throws IOException {
+        for (int i = 0; i < file.pieces().size(); i++) {
+            int length = makeRoomFor(file.bytes(), i);
+            try {
+                archive.get(file.pieces().get(i), buffer, length);
+            } catch (IOException e) {
+                LOG.warn(
+                        "Sending {} again, since an earlier snapshot's copy cannot be used: {}",
+                        file.name(),
+                        Parts.reasonOf(e));
+                return false;
+            }
+        }
+        return true;
     }
 
     private static String fingerprintOf(Path path, long bytes) throws IOException {
@@ -96,6 +120,8 @@ final class ShardCopy {
                 readFully(in, length);
                 checksum.update(buffer, 0, Math.clamp(checkedBytes - at, 0, length));
                 pieces.add(archive.put(snapshot, buffer, length));
+                // A store may acknowledge other bytes than it was sent.
+                archive.get(pieces.getLast(), buffer, length);
             }
         }
         if (!Arrays.equals(
@@ -114,31 +140,70 @@ final class ShardCopy {
         }
     }
 
-    /** Makes the folder of a shard that is as it was at the cut. The folder appears whole or not at all. */
-    void fetch(Manifest.Shard shard, Path folder) throws IOException {
-        Path draft = folder.resolveSibling(folder.getFileName() + ".part");
-        IOUtils.rm(draft);
-        Files.createDirectory(draft);
+    /**
+     * Makes the folder of a shard that is as it was at the cut. The folder appears whole or not at all, and it keeps the pieces that an
+     * earlier call has fetched.
+     *
+     * @param onProgress is run for each piece that is new here
+     */
+    void fetch(Manifest.Shard shard, Path folder, Runnable onProgress) throws IOException {
+        Path draft = Files.createDirectories(folder.resolveSibling(folder.getFileName() + ".part"));
+        Set<Path> wanted =
+                shard.files().stream().map(file -> draft.resolve(file.name())).collect(Collectors.toSet());
+        // A rewind that was cut short leaves files of its own.
+        IOUtils.rm(MoreFiles.listFiles(draft).stream()
+                .filter(path -> !wanted.contains(path))
+                .toArray(Path[]::new));
         for (Manifest.File file : shard.files()) {
-            fetch(file, draft.resolve(file.name()));
+            fetch(file, draft.resolve(file.name()), onProgress);
         }
         Rewind.to(shard.seqNo(), draft);
         Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
         Durable.syncFolder(folder.getParent());
     }
 
-    private void fetch(Manifest.File file, Path path) throws IOException {
-        try (FileChannel out = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            for (int i = 0; i < file.pieces().size(); i++) {
-                int length = makeRoomFor(file.bytes(), i);
+    private void fetch(Manifest.File file, Path path, Runnable onProgress) throws IOException {
+        try (FileChannel out = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            int next = soundPiecesOf(file, path);
+            long kept = Math.min(file.bytes(), (long) next * Piece.BYTES);
+            out.truncate(kept).position(kept);
+            if (kept > 0) {
+                out.force(false);
+            }
+            for (; next < file.pieces().size(); next++) {
+                int length = makeRoomFor(file.bytes(), next);
                 if (path.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
                     throw new IOException("the disk has less than " + (LEAST_FREE_BYTES >> 20) + " MB free");
                 }
-                archive.get(file.pieces().get(i), buffer, length);
-                new ByteArrayInputStream(buffer, 0, length).transferTo(Channels.newOutputStream(out));
-                // Piece by piece, or the logs' syncs would wait behind a whole file.
-                out.force(false);
+                archive.get(file.pieces().get(next), buffer, length);
+                append(out, length);
+                onProgress.run();
             }
+        }
+    }
+
+    /** How many, from the first, the local file has. */
+    private static int soundPiecesOf(Manifest.File file, Path path) throws IOException {
+        int count = 0;
+        while (count < file.pieces().size()
+                && file.pieces()
+                        .get(count)
+                        .matches(MoreFiles.asByteSource(path).slice((long) count * Piece.BYTES, Piece.BYTES))) {
+            count++;
+        }
+        return count;
+    }
+
+    private void append(FileChannel out, int length) throws IOException {
+        long before = out.position();
+        try {
+            new ByteArrayInputStream(buffer, 0, length).transferTo(Channels.newOutputStream(out));
+            // Piece by piece, or the logs' syncs would wait behind a whole file.
+            out.force(false);
+        } catch (IOException e) {
+            // What a failed sync leaves in memory would pass for sound.
+            out.truncate(before);
+            throw e;
         }
     }
 

@@ -88,7 +88,7 @@ public final class Snapshots {
     public List<Summary> list(Repository repository, List<String> patterns, boolean mayBeMissing) throws IOException {
         Archive archive = parts.archive(repository);
         return archive
-                .each(matching(repository, patterns, mayBeMissing), snapshot -> describe(archive, snapshot))
+                .each(matching(repository, patterns, mayBeMissing), snapshot -> describe(repository, archive, snapshot))
                 .stream()
                 .flatMap(Optional::stream)
                 .sorted(Comparator.comparingLong(Summary::startMillis))
@@ -115,12 +115,13 @@ public final class Snapshots {
     }
 
     /** Empty if it has been deleted meanwhile. */
-    private Optional<Summary> describe(Archive archive, SnapshotName snapshot) throws IOException {
+    private Optional<Summary> describe(Repository repository, Archive archive, SnapshotName snapshot)
+            throws IOException {
         try {
             Optional<Ended> ended = archive.ended(snapshot);
             Optional<Begun> begun = archive.begun(snapshot);
             if (begun.isPresent() && ended.isEmpty()) {
-                Summary unfinished = askMaker(snapshot, begun.get());
+                Summary unfinished = unfinished(repository, archive, snapshot, begun.get());
                 // Its maker may have finished just before it was asked.
                 ended = archive.ended(snapshot);
                 if (ended.isEmpty()) {
@@ -134,7 +135,7 @@ public final class Snapshots {
         }
     }
 
-    private Summary askMaker(SnapshotName snapshot, Begun begun) {
+    private Summary unfinished(Repository repository, Archive archive, SnapshotName snapshot, Begun begun) {
         if (!parts.node().clusterId().equals(Optional.of(begun.cluster()))) {
             return Summary.unfinished(
                     snapshot,
@@ -143,7 +144,16 @@ public final class Snapshots {
                     "another cluster began it. If that is gone, it will never end",
                     Tally.NONE);
         }
-        Optional<Tally> tally = parts.state().isUp(begun.maker())
+        boolean isUp = parts.state().isUp(begun.maker()) || parts.currentState().isUp(begun.maker());
+        if (!isUp && !giveUp(repository, archive, snapshot)) {
+            return Summary.unfinished(
+                    snapshot,
+                    begun,
+                    Summary.State.IN_PROGRESS,
+                    "node " + begun.maker() + " is down, and may finish it if it is only paused. Otherwise delete it",
+                    Tally.NONE);
+        }
+        Optional<Tally> tally = isUp
                 ? parts.transport()
                         .call(begun.maker(), PROGRESS, snapshot.id(), PROGRESS_TIMEOUT)
                         .thenApply(Progress::tally)
@@ -157,6 +167,16 @@ public final class Snapshots {
                         Summary.State.FAILED,
                         "node " + begun.maker() + ", which was making it, went down or lost the repository",
                         Tally.NONE));
+    }
+
+    /** A maker that is down may be only paused, so it is stopped before its snapshot is called a failure. False if it cannot be. */
+    private static boolean giveUp(Repository repository, Archive archive, SnapshotName snapshot) {
+        try {
+            return !new RepositorySettings(repository).isReadOnly() && archive.giveUp(snapshot);
+        } catch (IOException _) {
+            // A repository that is full can still be listed.
+            return false;
+        }
     }
 
     /** One that is being made is given up. */

@@ -75,29 +75,57 @@ class ShardCopyTest {
         }
         List<Manifest.File> files = copier().send(FIRST, shard, root.resolve("a"), 17, List.of());
         assertThat(files).anyMatch(file -> file.pieces().size() > 1);
-        copier().fetch(new Manifest.Shard(17, "n0", files), root.resolve("b"));
+        copier().fetch(new Manifest.Shard(17, "n0", files), root.resolve("b"), () -> {});
         assertThat(((Lookup.Found) open("b").get("d17")).source()).isEqualTo(source.getBytes(StandardCharsets.UTF_8));
     }
 
     @Test
-    void aFetchThatStopsAtAnyStepLeavesNoShardAndCanBeRepeated() throws IOException {
+    void aFetchThatStopsAtAnyStepLeavesNoShardAndCarriesOnFromThere() throws IOException {
         Manifest.Shard sent = sent();
-        int stops = 0;
-        while (Files.notExists(root.resolve("b"))) {
-            AtomicInteger left = new AtomicInteger(stops++);
-            try {
-                copier(() -> {
-                            if (left.getAndDecrement() == 0) {
-                                throw new IOException("the power is lost");
-                            }
-                        })
-                        .fetch(sent, root.resolve("b"));
-            } catch (IOException e) {
-                assertThat(e).hasMessage("the power is lost");
-            }
+        for (int stop = 0; stop < sent.files().size(); stop++) {
+            Path folder = root.resolve("b" + stop);
+            AtomicInteger left = new AtomicInteger(stop);
+            AtomicInteger fetched = new AtomicInteger();
+            ShardCopy copier = copier(() -> {
+                if (left.getAndDecrement() == 0) {
+                    throw new IOException("the power is lost");
+                }
+            });
+            assertThatThrownBy(() -> copier.fetch(sent, folder, fetched::incrementAndGet))
+                    .hasMessage("the power is lost");
+            assertThat(folder).doesNotExist();
+            copier.fetch(sent, folder, fetched::incrementAndGet);
+            assertThat(fetched).hasValue(sent.files().size());
+            assertThat(open("b" + stop).count()).isEqualTo(CUT + 1);
         }
-        assertThat(stops).isEqualTo(sent.files().size() + 1);
+    }
+
+    @Test
+    void aFetchTrustsNothingThatACrashHasLeft() throws IOException {
+        Manifest.Shard sent = sent();
+        copier().fetch(sent, root.resolve("b.part"), () -> {});
+        Files.writeString(root.resolve("b.part/_0.cfs"), "torn");
+        copier().fetch(sent, root.resolve("b"), () -> {});
         assertThat(open("b").count()).isEqualTo(CUT + 1);
+    }
+
+    @Test
+    void aPieceThatHasRottedInTheRepositoryIsSentAgain() throws IOException {
+        Shard shard = filled("a");
+        List<Manifest.File> first = copier().send(FIRST, shard, root.resolve("a"), CUT, List.of());
+        blobs.firstEntry().getValue()[7] ^= 1;
+        List<Manifest.File> second = copier().send(SECOND, shard, root.resolve("a"), CUT, first);
+        assertThat(sentIn(SECOND, second)).hasSize(1);
+        copier().fetch(new Manifest.Shard(CUT, "n0", second), root.resolve("b"), () -> {});
+        assertThat(open("b").count()).isEqualTo(CUT + 1);
+    }
+
+    @Test
+    void aPieceThatIsStoredWronglyFailsTheCopy() throws IOException {
+        Shard shard = filled("a");
+        ShardCopy copier = copier(() -> blobs.values().forEach(bytes -> bytes[0] = 0));
+        assertThatThrownBy(() -> copier.send(FIRST, shard, root.resolve("a"), CUT, List.of()))
+                .isInstanceOf(Damaged.class);
     }
 
     @Test
@@ -106,12 +134,13 @@ class ShardCopyTest {
         assertThat(blobs).hasSameSizeAs(sent.files());
         blobs.forEach((key, bytes) -> {
             bytes[bytes.length / 2] ^= 1;
-            assertThatThrownBy(() -> copier().fetch(sent, root.resolve("b")))
+            Path folder = root.resolve(Path.of(key).getFileName());
+            assertThatThrownBy(() -> copier().fetch(sent, folder, () -> {}))
                     .isInstanceOf(Damaged.class)
                     .hasMessageContaining(key);
             bytes[bytes.length / 2] ^= 1;
+            assertThat(folder).doesNotExist();
         });
-        assertThat(root.resolve("b")).doesNotExist();
     }
 
     @Test

@@ -133,6 +133,14 @@ public final class MetadataService implements MetadataBlob {
         return opened;
     }
 
+    /** Gives this node's replica a way to the leader, of which it asks what {@link DoubtfulGroups} needs to know. */
+    public void askThrough(MetadataClient client) {
+        scheduler.repeat(
+                Duration.ofSeconds(1),
+                () -> replica.ifPresent(
+                        open -> open.doubtfulGroups().askAboutRestores(scheduler.nanoTime(), client::submit)));
+    }
+
     private void tick() {
         replica.ifPresent(open -> open.doubtfulGroups().look(scheduler.nanoTime()));
         leader().ifPresent(MetadataLeader::tick);

@@ -60,6 +60,13 @@ public final class InitialPlacement {
                 .excusedIf(old.rescue().excused());
     }
 
+    /** A new group on the other voters of one that has not started. */
+    public static GroupInfo replacementWithout(String voter, GroupInfo old, RandomGenerator random) {
+        List<String> others =
+                old.members().stream().filter(node -> !node.equals(voter)).toList();
+        return unstarted(old.firstShard(), old.shardCount(), others, random);
+    }
+
     /** The first of the nodes are in different zones, and vote. */
     private static GroupInfo unstarted(int firstShard, int shardCount, List<String> nodes, RandomGenerator random) {
         int voters = Math.min(nodes.size(), GroupInfo.MAX_VOTERS);

@@ -9,6 +9,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.OtherClocks;
+import io.cutline.net.state.Restoring;
 import io.cutline.raft.RaftReplica.Role;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
@@ -46,16 +47,19 @@ class UnstartedGroupsTest {
         for (int i = 0; i < 14; i++) {
             SimNode node = i == 0 ? voter : sim.start("n" + i);
             var info = new NodeInfo(node.self(), node.self(), "", "", "", true, false);
-            new MetadataClient(
-                            info,
-                            node,
-                            node,
-                            OtherClocks.NONE,
-                            () -> Optional.of(FOUNDED),
-                            () -> Duration.ZERO,
-                            () -> slowDisks.contains(node.self()),
-                            StateKeeper.NONE)
-                    .start(_ -> true, () -> true, _ -> {});
+            var client = new MetadataClient(
+                    info,
+                    node,
+                    node,
+                    OtherClocks.NONE,
+                    () -> Optional.of(FOUNDED),
+                    () -> Duration.ZERO,
+                    () -> slowDisks.contains(node.self()),
+                    StateKeeper.NONE);
+            client.start(_ -> true, () -> true, _ -> {});
+            if (i == 0) {
+                service.askThrough(client);
+            }
         }
         sim.run(Duration.ofSeconds(2));
         apply(new Command.SetVoters(VOTERS, 0));
@@ -116,6 +120,25 @@ class UnstartedGroupsTest {
         assertThat(replica.state().dataGroups())
                 .singleElement()
                 .matches(now -> replaced ? !now.isOn("n9") : now.equals(group));
+    }
+
+    /** A node that has not been heard may know of a state in which the index was open. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aRestoresGroupIsBeyondDoubtOnceEveryNodeHasBeenHeard(boolean allHeard) {
+        if (!allHeard) {
+            apply(new Command.SeeNodes(List.of(new NodeInfo("away", "away", "", "", "", false, false))));
+        }
+        GroupInfo group = GroupInfo.unstarted(new UUID(2, 0), 0, 1, List.of("n1", "n2", "n9"));
+        var index = new IndexInfo("i", new UUID(0, 2), 0, false, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(group));
+        apply(new Command.CreateIndex(
+                index.restoredFrom(new Restoring("r", "s", new UUID(0, 3), "", Optional.empty()))));
+        log.recoveryElectionNanos = voter.nanoTime();
+        sim.run(Duration.ofSeconds(10));
+        sim.node("n9").orElseThrow().pause();
+        sim.run(Duration.ofSeconds(30));
+
+        assertThat(replica.state().dataGroups()).singleElement().matches(now -> now.isOn("n9") != allHeard);
     }
 
     /** A group for each of these nodes, with two others. */

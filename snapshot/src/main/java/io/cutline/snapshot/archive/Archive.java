@@ -133,9 +133,27 @@ public final class Archive {
         return put(snapshot, bytes, bytes.length);
     }
 
-    /** Called once, even if it fails: the write may land yet, and a success must not follow a failure whose pieces are gone. */
-    public void end(SnapshotName snapshot, Ended ended) throws IOException {
+    /**
+     * Called once, even if it fails: the write may land yet, and a success must not follow a failure whose pieces are gone.
+     *
+     * @return what was recorded, which is a failure if the snapshot has been given up
+     */
+    public Ended end(SnapshotName snapshot, Ended proposed) throws IOException {
+        Ended ended = proposed;
+        if (proposed.failure().isEmpty() && !Flag.SUCCEEDING.raiseAlone(store, snapshot)) {
+            ended = Ended.failed(
+                    proposed.endMillis(),
+                    "it was given up while the node that was making it was down",
+                    proposed.tally());
+        }
         write(folderOf(snapshot.id()) + ENDED, Records.seal(Ended.class, ended));
+        Flag.SUCCEEDING.lower(store, snapshot);
+        return ended;
+    }
+
+    /** True if the snapshot will never be a success, unless it is found to have {@link #ended} right after this call. */
+    public boolean giveUp(SnapshotName snapshot) throws IOException {
+        return Flag.GIVEN_UP.raiseAlone(store, snapshot);
     }
 
     /** Throws unless each piece is there, and of its size. It reads none. */
@@ -168,7 +186,7 @@ public final class Archive {
     }
 
     private static Damaged missing(Piece piece) {
-        return new Damaged(piece.key() + " is missing");
+        return new Damaged.Missing(piece.key());
     }
 
     private static void requireSum(Piece piece, byte[] bytes, int length) throws Damaged {

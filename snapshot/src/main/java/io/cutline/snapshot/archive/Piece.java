@@ -1,6 +1,8 @@
 package io.cutline.snapshot.archive;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
+import java.io.IOException;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -24,6 +26,10 @@ public record Piece(UUID owner, String sum) {
 
     static String sumOf(byte[] bytes, int length) {
         return Hashing.sha256().hashBytes(bytes, 0, length).toString();
+    }
+
+    public boolean matches(ByteSource bytes) throws IOException {
+        return bytes.hash(Hashing.sha256()).toString().equals(sum);
     }
 
     String key() {

@@ -3,7 +3,7 @@
  *
  * <pre>
  * snapshots/NAME.ID   written first. The snapshot exists while this does
- * data/ID/SUM         the pieces of files that it sent, and its manifests
+ * data/ID/SUM         the pieces of files that it sent, its manifests, and any flags
  * data/ID/ended       written last. Without it the snapshot is never restored
  * </pre>
  *

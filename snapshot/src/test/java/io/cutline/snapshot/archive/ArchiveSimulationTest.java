@@ -148,6 +148,35 @@ class ArchiveSimulationTest {
         }
     }
 
+    @Test
+    void aSnapshotThatIsGivenUpAtAnyStepIsNeverASuccess() throws IOException {
+        random = new SplittableRandom(1);
+        List<SnapshotName> failures = new ArrayList<>();
+        for (int step = 0; step < 30; step++) {
+            blobs.clear();
+            AtomicInteger left = new AtomicInteger(step);
+            make(
+                    new Archive(new MemoryStore(blobs, () -> {
+                        if (left.getAndDecrement() == 0) {
+                            for (SnapshotName snapshot : observer.list()) {
+                                if (observer.giveUp(snapshot)
+                                        && observer.ended(snapshot).isEmpty()) {
+                                    failures.add(snapshot);
+                                }
+                            }
+                        }
+                    })),
+                    "paused");
+            SnapshotName made = observer.list().getFirst();
+            if (failures.contains(made)) {
+                assertThat(observer.ended(made).orElseThrow().failure())
+                        .as("step %d", step)
+                        .isPresent();
+            }
+        }
+        assertThat(failures).hasSizeBetween(5, 25);
+    }
+
     private void make(Archive archive, String name) throws IOException {
         SnapshotName snapshot = new SnapshotName(name, new UUID(random.nextLong(), random.nextLong()));
         List<Manifest.File> files = new ArrayList<>();
