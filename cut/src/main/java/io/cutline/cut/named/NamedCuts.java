@@ -5,6 +5,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cuts;
+import io.cutline.net.state.Asker;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.CutChange;
 import io.cutline.net.state.IndexInfo;
@@ -68,10 +69,11 @@ public final class NamedCuts {
      * @param permit throws if the caller may not
      */
     public CompletableFuture<Void> delete(String name, Consumer<NamedCut> permit) {
+        Asker asker = Asker.current();
         return newestState().thenCompose(state -> {
             NamedCut cut = NamedCut.called(name, state).orElseThrow(() -> NamedCut.notFound(name));
             permit.accept(cut);
-            return host.change(new CutChange.Withdraw(cut.pin()))
+            return asker.call(() -> host.change(new CutChange.Withdraw(cut.pin())))
                     .thenCompose(_ -> steps.finishDeletion(cut.pin()).exceptionally(failure -> {
                         throw ErrorCode.UNAVAILABLE.error(
                                 "cut [",
