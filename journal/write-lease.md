@@ -101,7 +101,7 @@ Each absence of a node of over 63 s adds one entry to the metadata's log. Each r
 
 ## What it does not cover
 
-- Two processes that advertise one address are taken for one that has restarted. A random id for each process would tell them apart. But then every restart would leave a lease to wait out, and deleting an index on a single node would take a minute after each start.
+- Below wire level 8, [two processes that advertise one address](bugs/128-two-processes-at-one-address.md) are taken for one that has restarted.
 - If every clock in a node's reach stops, so does its lease.
 - A reply can be delayed. So the promise is about writes that are *sent* after an override has answered.
 - A group that is frozen by a needless override, during an election, stays frozen for the whole wait.

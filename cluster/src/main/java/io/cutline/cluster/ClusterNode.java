@@ -131,7 +131,7 @@ public final class ClusterNode implements AutoCloseable {
                 () -> catalog().state());
         transport.tellOfClocks(secondClock::hear);
         catalog = new MetadataClient(
-                self,
+                self.withIncarnation(Optional.of(Incarnations.of(config.bind(), folder.lockFile()))),
                 detours.withoutPings(),
                 scheduler,
                 secondClock,

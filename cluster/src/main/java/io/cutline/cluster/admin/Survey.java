@@ -5,6 +5,7 @@ import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Holder;
 import io.cutline.net.state.LastServed;
 import io.cutline.raft.RaftReplica;
 import java.util.Comparator;
@@ -85,8 +86,7 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
                         .isPresent()
                 && LastServed.in(state, group.id(), node)
                         .filter(note -> note.stop().isPresent()
-                                || !note.address()
-                                        .equals(state.nodes().get(node).transport()))
+                                || !note.hasStayedWith(Holder.of(state.nodes().get(node))))
                         .isPresent();
     }
 

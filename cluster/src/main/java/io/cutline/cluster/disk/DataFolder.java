@@ -49,6 +49,8 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
     /** A log takes its room a megabyte at a time, and a shard's commit takes more. */
     private static final long LEAST_FREE_BYTES = 8 << 20;
 
+    private static final String LOCK = "node.lock";
+
     record Identity(String node, Optional<Roster> roster) {}
 
     private final Path root;
@@ -96,7 +98,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
 
     private static Lock lock(Path root) throws IOException {
         try (FSDirectory directory = FSDirectory.open(root)) {
-            return directory.obtainLock("node.lock");
+            return directory.obtainLock(LOCK);
         } catch (LockObtainFailedException e) {
             throw new IOException("the data folder " + root + " is in use by another node", e);
         } catch (IOException e) {
@@ -227,6 +229,10 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
 
     private IOException refusal(String why) {
         return new IOException("the data folder " + root + " " + why);
+    }
+
+    public Path lockFile() {
+        return root.resolve(LOCK);
     }
 
     public Path stopToken() {

@@ -19,6 +19,8 @@ import io.cutline.net.state.Fences;
 import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.History;
+import io.cutline.net.state.Holder;
+import io.cutline.net.state.Incarnation;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexTemplate;
 import io.cutline.net.state.LastServed;
@@ -474,7 +476,7 @@ public sealed interface Command {
     record NoteStops(List<LastServed> notes) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
-            notes.forEach(note -> requireAddress(state, note.node(), note.address()));
+            notes.forEach(note -> requireListed(state, note.holder()));
             Stream<LastServed> added = notes.stream()
                     .filter(note ->
                             LastServed.in(state, note.group(), note.node()).isEmpty());
@@ -483,12 +485,15 @@ public sealed interface Command {
         }
     }
 
-    /** Withdraws a note, for the node at this address, whose replica it vouches for. */
+    /** Withdraws a note, for the process at this address, whose replica it vouches for. */
     @Tag(53)
-    record Resume(LastServed note, String address) implements Command {
+    record Resume(
+            LastServed note,
+            String address,
+            @Since(8) @Added(tag = 0) Optional<Incarnation> incarnation) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
-            requireAddress(state, note.node(), address);
+            requireListed(state, new Holder(note.node(), address, incarnation));
             if (!LastServed.in(state, note.group(), note.node()).orElse(note).equals(note)) {
                 throw ErrorCode.VERSION_CONFLICT.error("group ", note.group(), " has been served meanwhile");
             }
@@ -558,9 +563,10 @@ public sealed interface Command {
         }
     }
 
-    private static void requireAddress(ClusterState state, String node, String address) {
-        if (!requireNode(state, node).transport().equals(address)) {
-            throw ErrorCode.VERSION_CONFLICT.error("node [", node, "] is not at ", address);
+    private static void requireListed(ClusterState state, Holder process) {
+        if (!Holder.of(requireNode(state, process.node())).isInPlaceOf(process)) {
+            throw ErrorCode.VERSION_CONFLICT.error(
+                    "node [", process.node(), "] is not that process at ", process.transport());
         }
     }
 

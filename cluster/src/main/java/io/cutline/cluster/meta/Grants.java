@@ -69,10 +69,16 @@ final class Grants {
      * start of any later term. A process that is not listed as up gets none, since a later leader might not wait for it.
      */
     Grant grant(Holder holder, long askedNanos, ClusterState state) {
-        if (confirmedNanos.isEmpty() || !state.listsAsUp(holder)) {
+        if (confirmedNanos.isEmpty()
+                || !state.isUp(holder.node())
+                || !holder.isInPlaceOf(Holder.of(state.nodes().get(holder.node())))) {
             return Grant.NONE;
         }
         grantedNanos.merge(holder, askedNanos, (last, _) -> last - askedNanos > 0 ? last : askedNanos);
+        if (!state.listsAsUp(holder)) {
+            // A dead process's late poll may get it listed. It then stands for its successor's lease.
+            return Grant.NONE;
+        }
         long unconfirmedNanos = askedNanos - confirmedNanos.getAsLong();
         return new Grant(shortened(Lease.LENGTH, unconfirmedNanos), shortened(writeLease, unconfirmedNanos));
     }

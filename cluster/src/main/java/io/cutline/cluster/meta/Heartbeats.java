@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Holder;
 import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.HashMap;
@@ -45,8 +46,9 @@ final class Heartbeats {
                         .filter(NodeInfo::up)
                         .map(listed -> new Beat(listed, 0, 0, false, electedNanos)))
                 .filter(beat -> nowNanos - beat.atNanos() < patienceNanos(beat.node(), MembershipTimeouts.of(state)))
-                .map(beat -> beat.node().transport())
-                .filter(address -> !address.equals(node.transport()));
+                .map(beat -> Holder.of(beat.node()))
+                .filter(other -> !Holder.of(node).isInPlaceOf(other))
+                .map(Holder::transport);
     }
 
     void heard(MetadataCalls.Poll poll, long nowNanos) {

@@ -7,6 +7,7 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.Asker;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
@@ -113,7 +114,8 @@ public final class MetadataClient implements Catalog {
                 "this node has not heard from the metadata's leader for over %d s, so it cannot tell which indices still exist"
                         .formatted(Lease.LENGTH.toSeconds()));
         writeLease = new Lease(scheduler, otherClocks, Catalog.describeLapse(self.name()));
-        search = new LeaderSearch(self, transport, scheduler, voters, new Polled(), lease, writeLease);
+        search = new LeaderSearch(
+                self.withIncarnation(Optional.empty()), transport, scheduler, voters, new Polled(), lease, writeLease);
     }
 
     /**
@@ -135,6 +137,11 @@ public final class MetadataClient implements Catalog {
     /** Listeners are told of each new state on the scheduler's thread, and must not block. */
     public void listen(Consumer<ClusterState> listener) {
         listeners.add(listener);
+    }
+
+    /** This process, as far as the wire level can tell of it. */
+    public NodeInfo self() {
+        return WireLevel.allows(8) ? self : self.withIncarnation(Optional.empty());
     }
 
     /** Completes when the state lists this node at its present addresses. */
@@ -415,7 +422,7 @@ public final class MetadataClient implements Catalog {
         // replicas have closed.
         Duration hold = !search.mayBeHeld() || closed.size() < deletions.size() ? pace.retryPause() : pace.hold();
         long askedNanos = scheduler.nanoTime();
-        NodeInfo caller = self.withSupplanting(mayBeSupplanting(base.state()));
+        NodeInfo caller = self().withSupplanting(mayBeSupplanting(base.state()));
         // Until the state has this node's address, its word would be taken for its predecessor's.
         Set<UUID> vouched = joined.isDone() ? closed : Set.of();
         return transport
@@ -504,7 +511,7 @@ public final class MetadataClient implements Catalog {
                     && listed.withDraining(false)
                             .withSupplanting(false)
                             .withoutMostGroups()
-                            .equals(self.withoutMostGroups())) {
+                            .equals(self().withoutMostGroups())) {
                 joined.complete(null);
             }
         }

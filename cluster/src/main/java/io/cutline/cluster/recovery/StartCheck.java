@@ -9,6 +9,7 @@ import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Holder;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.LastServed;
 import io.cutline.net.state.NodeInfo;
@@ -64,13 +65,31 @@ public final class StartCheck {
         }
         return noteOn(group)
                 .filter(note -> replica.has(Mark.WHOLE) && !isVouchedForBy(note))
-                .map(this::describe);
+                .map(this::describe)
+                .or(
+                        () -> noteOn(group)
+                                .filter(this::mayStillBeServed)
+                                .map(
+                                        _ ->
+                                                "it may be the only replica, and opens once the write lease of its node's last process has lapsed"));
+    }
+
+    /** A reboot looks like a clone of the volume on another machine, beside which the original may run. */
+    private boolean mayStillBeServed(LastServed note) {
+        return note.stop().isEmpty()
+                && !process().isInPlaceOf(note.holder())
+                && metadata.state().holdersNamed(self.name()).anyMatch(note.holder()::isInPlaceOf);
+    }
+
+    private Holder process() {
+        return Holder.of(metadata.self());
     }
 
     private String describe(LastServed note) {
-        String why = note.address().equals(self.transport())
+        String why = note.hasStayedWith(process())
                 ? "this disk lacks writes that it had when it last stopped. Start it on the right disk"
                 : "last served at " + note.address()
+                        + (note.address().equals(self.transport()) ? " from another machine or folder" : "")
                         + ", so this disk may be a copy that lacks later writes. Start the original there";
         return "it may be the only replica, and %s. To go on with this disk, run: cutline admin accept-data-loss %s"
                 .formatted(
@@ -83,7 +102,7 @@ public final class StartCheck {
 
     /** The files of a closed replica stay as they are, so they are not read again for a note that they did not match. */
     private boolean isVouchedForBy(LastServed note) {
-        boolean hasStayed = note.address().equals(self.transport());
+        boolean hasStayed = note.hasStayedWith(process());
         if (note.stop().isEmpty()) {
             return hasStayed;
         }
@@ -104,7 +123,8 @@ public final class StartCheck {
      */
     CompletableFuture<Void> resume(GroupInfo group) {
         return noteOn(group)
-                .map(note -> metadata.submit(new Command.Resume(note, self.transport()))
+                .map(note -> metadata.submit(new Command.Resume(
+                                note, self.transport(), process().incarnation()))
                         .thenRun(() -> {}))
                 .orElseGet(() -> CompletableFuture.completedFuture(null));
     }
@@ -138,8 +158,7 @@ public final class StartCheck {
     /** The notes from below wire level 8 go by the log alone, as builds of format 7 do. */
     private boolean matches(LastServed note) throws IOException {
         UUID group = note.group();
-        return note.vouchesFor(self.transport(), lastWriteOf(group))
-                || note.vouchesFor(self.transport(), lastLoggedWriteOf(group));
+        return note.vouchesFor(process(), lastWriteOf(group)) || note.vouchesFor(process(), lastLoggedWriteOf(group));
     }
 
     private LastServed.Stop lastLoggedWriteOf(UUID group) throws IOException {

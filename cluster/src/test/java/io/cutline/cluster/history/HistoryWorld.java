@@ -12,6 +12,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.Holder;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.LastServed;
@@ -315,14 +316,14 @@ final class HistoryWorld {
             return false;
         }
         Optional<LastServed> note = LastServed.in(leader.state, group.id(), node.name);
-        if (note.filter(known -> !known.vouchesFor(node.address, lastWrite(node, group.id())))
+        if (note.filter(known -> !known.vouchesFor(Holder.of(node.info()), lastWrite(node, group.id())))
                 .isPresent()) {
             seen.add("copy held back");
             return false;
         }
         note.filter(known -> !known.address().equals(node.address))
                 .ifPresent(_ -> seen.add("moved after a clean stop"));
-        note.ifPresent(known -> leader.log(new Command.Resume(known, node.address), false));
+        note.ifPresent(known -> leader.log(new Command.Resume(known, node.address, Optional.empty()), false));
         return true;
     }
 

@@ -1,7 +1,9 @@
 package io.cutline.net.state;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -27,10 +29,11 @@ public record Fences(List<Lapsing> lapsing, List<Freeze> freezes) {
 
     /** After a change in which processes are up, from {@code version} on. */
     Fences following(List<Holder> wereUp, List<Holder> areUp, long version) {
-        Set<Holder> up = Set.copyOf(areUp);
+        Map<String, Holder> up = Maps.uniqueIndex(areUp, Holder::node);
         List<Lapsing> away = Stream.concat(
                         lapsing.stream(), wereUp.stream().map(holder -> new Lapsing(holder, version)))
-                .filter(each -> !up.contains(each.holder()))
+                .filter(each -> !up.containsKey(each.holder().node())
+                        || !up.get(each.holder().node()).isInPlaceOf(each.holder()))
                 .toList();
         return new Fences(away, freezes)
                 .thawed(freeze -> areUp.stream().map(Holder::node).anyMatch(freeze.absent()::contains));

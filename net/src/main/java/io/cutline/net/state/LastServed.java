@@ -1,6 +1,7 @@
 package io.cutline.net.state;
 
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -8,13 +9,19 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * Where a group's only voter last served, noted once its node has stopped cleanly or has turned up at another address. No peer can
+ * Where a group's only voter last served, noted once its node has stopped cleanly or has turned up elsewhere. No peer can
  * say whether the disk there is the same one, or a copy that lacks later writes. The replica stays closed while the note stands.
  *
  * @param epoch that of its index. The next, which only an operator begins, voids the note
  * @param stop the last write that it had at a clean stop
  */
-public record LastServed(UUID group, String node, String address, int epoch, Optional<Stop> stop) {
+public record LastServed(
+        UUID group,
+        String node,
+        String address,
+        int epoch,
+        Optional<Stop> stop,
+        @Since(8) @Added(tag = 0) Optional<Incarnation> incarnation) {
     /**
      * A position in the group's log.
      *
@@ -23,9 +30,19 @@ public record LastServed(UUID group, String node, String address, int epoch, Opt
     public record Stop(
             long term, long index, @Added(tag = 6) long token) {}
 
-    /** Whether a replica at that address, whose last write is that, has all that it acknowledged. */
-    public boolean vouchesFor(String itsAddress, Stop itsLastWrite) {
-        if (!address.equals(itsAddress)) {
+    /** The process that served. */
+    public Holder holder() {
+        return new Holder(node, address, incarnation);
+    }
+
+    /** Whether that process is where the replica served: at its address, and on its machine or with its folder. */
+    public boolean hasStayedWith(Holder process) {
+        return process.isInPlaceOf(holder()) || process.hasFolderOf(holder());
+    }
+
+    /** Whether that process's replica, whose last write is that, has all that it acknowledged. */
+    public boolean vouchesFor(Holder process, Stop itsLastWrite) {
+        if (!hasStayedWith(process)) {
             return stop.equals(Optional.of(itsLastWrite));
         }
         // The note of a stop may be logged only after the node has started again, so there it may have got further.
@@ -34,7 +51,7 @@ public record LastServed(UUID group, String node, String address, int epoch, Opt
     }
 
     public LastServed stoppedAt(Stop lastWrite) {
-        return new LastServed(group, node, address, epoch, Optional.of(lastWrite));
+        return new LastServed(group, node, address, epoch, Optional.of(lastWrite), incarnation);
     }
 
     public static Optional<LastServed> in(ClusterState state, UUID group, String node) {
@@ -57,8 +74,13 @@ public record LastServed(UUID group, String node, String address, int epoch, Opt
                 if (group.started()
                         && mayBeAlone(group, node.name())
                         && in(state, group.id(), node.name()).isEmpty()) {
-                    notes.add(
-                            new LastServed(group.id(), node.name(), node.transport(), index.epoch(), Optional.empty()));
+                    notes.add(new LastServed(
+                            group.id(),
+                            node.name(),
+                            node.transport(),
+                            index.epoch(),
+                            Optional.empty(),
+                            node.incarnation()));
                 }
             }
         }
@@ -73,10 +95,8 @@ public record LastServed(UUID group, String node, String address, int epoch, Opt
     /** The notes that {@code next} should have: its own that still apply, and those for the nodes that have moved since {@code state}. */
     public static List<LastServed> between(ClusterState state, ClusterState next) {
         Stream<LastServed> moved = state.nodes().values().stream()
-                .filter(node -> !next.nodes()
-                        .getOrDefault(node.name(), node)
-                        .transport()
-                        .equals(node.transport()))
+                .filter(node ->
+                        !Holder.of(next.nodes().getOrDefault(node.name(), node)).isInPlaceOf(Holder.of(node)))
                 .flatMap(node -> missingFor(node, next).stream());
         return Stream.concat(next.lastServed().stream().filter(note -> note.appliesIn(next)), moved)
                 .toList();

@@ -1,0 +1,26 @@
+# A replaced process at the same address went on acknowledging writes
+
+Known from reading (K5), and staged by a model's independent test of the cluster, at fd08bf64.
+
+**How it showed.** A node hung. Its host name was pointed at a new machine, which opened an only replica on a copy of the disk. The old process woke, never exited, and acknowledged lost writes 83 s later (`k5_two_processes_at_one_address.py`).
+
+**The cause.** A process was its name and its advertised address, so the metadata renewed the leases of both.
+
+**The fix.** A process also has an `Incarnation`. Leases, rivals for a name, and the notes on only replicas all go by it.
+
+| an incarnation is | why not |
+| --- | --- |
+| a random number | Every restart would leave a lease to wait out, and put its only replicas in doubt. |
+| a number on the disk | A copy has it too. |
+| the lock on the folder, in this boot | A wiped disk on the same machine would wait for a process that is surely dead. |
+| **that lock, and the listening socket** | Built. Whoever has either proves the last process dead. |
+
+Without that proof a successor is treated like one at another address, so its predecessor's lease is waited out, and a predecessor that wakes is refused and exits.
+A reboot gives no proof, and must need no operator. So the inode and birth time of the lock file tell the same folder from a copy. With the same folder, an only replica opens once the lease has lapsed.
+
+**The test.** `IncarnationTest`. Only the script has two real processes, and no test reboots a machine.
+
+**The cost.** Fields of wire level 8. After a reboot a node joins up to 3 s later. After a machine's crash its only replicas wait up to 63 s. After a reboot of a group's majority, so do deletions and changes to users. A cluster of one waits only the 3 s.
+
+**What is left.** A clone of a whole volume at the same address passes for a reboot. The two never serve at once, but it is an old disk (K3): what the original took since the clone is lost, noticed only if a cut held it.
+A machine that is cloned with its memory has the same incarnation. Outside Linux, so have two machines that bind the same address.
