@@ -13,7 +13,7 @@ CASES = [  # the statement, its control, PostgreSQL's rows for both, whether 0A0
         True,
     ),
     ("SELECT ('  {}'::json #> '{}')::text", "SELECT ('{}'::json #> '{}')::text", [["{}"]], False),
-    ("SELECT right('crate', -2147483648)", "SELECT right('crate', -2147483647)", [[""]], False),
+    ("SELECT right('crate', -2147483648)", "SELECT right('crate', -2147483647) || 'crate'", [["crate"]], False),
 ]
 wrong = 0
 with Cluster(1, "400m") as c:

@@ -44,7 +44,8 @@ class SalvageTest {
         SHARD,
         SHARD_AND_THE_START_OF_THE_LOG,
         MISSING_COMMIT_AND_THE_START_OF_THE_LOG,
-        UNREADABLE_CHECKPOINT
+        UNREADABLE_CHECKPOINT,
+        UNREADABLE_VOTE_AND_MISSING_MARK
     }
 
     @TempDir
@@ -103,6 +104,12 @@ class SalvageTest {
                 // A folder opens, and then every read of it fails.
                 Files.delete(folder.resolve("shards/checkpoint"));
                 Files.createDirectory(folder.resolve("shards/checkpoint"));
+            }
+            case UNREADABLE_VOTE_AND_MISSING_MARK -> {
+                inflict(Damage.MARK, folder);
+                Path vote = fileIn(folder, "log_inprogress_").resolveSibling("raft-meta");
+                Files.delete(vote);
+                Files.createDirectory(vote);
             }
             case MISSING_COMMIT_AND_THE_START_OF_THE_LOG -> {
                 Files.delete(fileIn(folder.resolve("shards/shard-0"), "segments_"));

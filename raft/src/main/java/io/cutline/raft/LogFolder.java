@@ -2,8 +2,8 @@ package io.cutline.raft;
 
 import io.cutline.core.disk.Durable;
 import io.cutline.raft.recovery.Machine;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -300,9 +300,9 @@ final class LogFolder {
 
     /** Empty unless Ratis could read its file. */
     private OptionalLong term() throws IOException {
-        try (InputStream in = Files.newInputStream(voteFile)) {
+        try {
             Properties vote = new Properties();
-            vote.load(in);
+            vote.load(new ByteArrayInputStream(FileBytes.allOf(voteFile)));
             return vote.containsKey("votedFor")
                     ? OptionalLong.of(Long.parseLong(vote.getProperty("term")))
                     : OptionalLong.empty();

@@ -59,6 +59,9 @@ final class GroupLeader {
     /** Held from the look at the clock until the entry has its place, or a pause between them would let a later write pass. */
     private final Object appending = new Object();
 
+    /** When each request expires that is in the log and not applied yet. */
+    private final Map<UUID, LeaderTime> undecided = new ConcurrentHashMap<>();
+
     private record Taken(Operation.Apply apply, Optional<LeaderTime> expires) {
         boolean isLiveAt(LeaderTime now) {
             return expires.map(now::isBefore).orElse(true);
@@ -120,6 +123,11 @@ final class GroupLeader {
         if (status.role() != RaftReplica.Role.LEADER || status.term() != request.term()) {
             return lastCheck.apply(new Reply.NotLeader());
         }
+        boolean isRead = request.operation() instanceof Operation.Get || request.operation() instanceof Operation.Count;
+        if (isRead && mayYetApplyAFailedWrite(request.term())) {
+            // Its sender tries again.
+            return lastCheck.apply(new Reply.NotLeader());
+        }
         return switch (request.operation()) {
             case Operation.Apply apply -> write(request, apply).thenCompose(lastCheck);
             case Operation.Get get -> read(request.term(), get, lastCheck);
@@ -136,6 +144,11 @@ final class GroupLeader {
                                         .sum()))
                         .thenCompose(lastCheck);
         };
+    }
+
+    private boolean mayYetApplyAFailedWrite(long term) {
+        LeaderTime now = now(term);
+        return undecided.values().stream().anyMatch(expires -> expires.leadership() == term && !now.isBefore(expires));
     }
 
     private CompletableFuture<Reply> read(
@@ -249,11 +262,17 @@ final class GroupLeader {
                     .filter(each -> each.isLiveAt(now))
                     .map(Taken::apply)
                     .toList();
+            taken.stream()
+                    .filter(each -> each.isLiveAt(now))
+                    .forEach(each -> each.expires()
+                            .ifPresent(end -> undecided.put(each.apply().id(), end)));
             logged = live.isEmpty()
                     ? CompletableFuture.completedFuture(List.of())
                     : append(term, clock.get().millisAt(scheduler.nanoTime()), live);
         }
-        return logged.thenApply(ofLive -> {
+        CompletableFuture<List<Reply>> decided = logged.whenComplete((_, _) -> taken.forEach(each ->
+                each.expires().ifPresent(end -> undecided.remove(each.apply().id(), end))));
+        return decided.thenApply(ofLive -> {
             Iterator<Reply> next = ofLive.iterator();
             List<Reply> replies = new ArrayList<>();
             taken.forEach(each -> replies.add(each.isLiveAt(now) ? next.next() : new Reply.NotLeader()));

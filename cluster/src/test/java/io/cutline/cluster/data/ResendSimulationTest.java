@@ -115,6 +115,25 @@ class ResendSimulationTest {
     }
 
     @Test
+    void aReadWaitsForAFailedWriteThatIsStillInTheLog() {
+        Story story = new Story(1, false, List.of());
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        story.disk = new CompletableFuture<>();
+        story.write(story.documents, List.of("failed"));
+        story.sim.run(Duration.ofSeconds(25));
+        assertThat(story.answers.get("failed")).isCompletedWithValueMatching(WriteResult.Failed.class::isInstance);
+
+        CompletableFuture<Long> count = story.documents.count(story.index);
+        story.sim.run(Duration.ofSeconds(5));
+        assertThat(count).isNotDone();
+        story.disk.complete(null);
+        story.sim.run(Duration.ofSeconds(5));
+
+        assertThat(count).isCompletedWithValue(2L);
+    }
+
+    @Test
     void aWriteGetsThroughLongAfterTheLeaderLastToldItsTime() {
         Story story = new Story(1, false, List.of());
         story.write(story.documents, List.of("first"));
@@ -169,6 +188,7 @@ class ResendSimulationTest {
         private record Logged(long term, byte[] entry) {}
 
         private Instant wallTime = Instant.EPOCH;
+        private CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
         private final long seed;
         private final boolean restarts;
         private final List<String> relays;
@@ -387,7 +407,8 @@ class ResendSimulationTest {
 
             @Override
             public CompletableFuture<Object> submit(long term, byte[] entry) {
-                return replica.append(term, new Logged(term, entry)).thenApply(outcomes::get);
+                return disk.thenCompose(_ -> replica.append(term, new Logged(term, entry)))
+                        .thenApply(outcomes::get);
             }
 
             @Override

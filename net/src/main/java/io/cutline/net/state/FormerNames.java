@@ -1,9 +1,15 @@
 package io.cutline.net.state;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -24,6 +30,12 @@ public final class FormerNames {
     public record Former(UUID index, List<String> names, long untilVersion) {}
 
     private final Deque<Former> formers = new ArrayDeque<>();
+
+    /** The versions that this node has skipped, where an alias may have come and gone unseen. */
+    private final RangeSet<Long> skipped = TreeRangeSet.create();
+
+    private Collection<IndexInfo> present = List.of();
+    private long presentVersion;
     private long knownSinceVersion;
     private int names;
 
@@ -37,6 +49,12 @@ public final class FormerNames {
     public synchronized void note(ClusterState before, ClusterState after) {
         if (before.version() == 0) {
             knownSinceVersion = after.version();
+        }
+        present = after.indices().values();
+        presentVersion = after.version();
+        if (after.version() > before.version() + 1
+                && present.stream().anyMatch(now -> now.aliasedIn() > before.version())) {
+            skipped.add(Range.open(before.version(), after.version()));
         }
         for (IndexInfo then : before.indices().values()) {
             if (after.index(then.name())
@@ -52,6 +70,18 @@ public final class FormerNames {
             names -= forgotten.names().size();
             knownSinceVersion = forgotten.untilVersion();
         }
+        skipped.remove(Range.lessThan(knownSinceVersion));
+    }
+
+    /** Whether this node has seen what there was at that version, when there were these indices. */
+    public synchronized boolean hasSeen(long version, Set<UUID> indices) {
+        if (version >= presentVersion) {
+            return true;
+        }
+        Set<UUID> unseen = new HashSet<>(indices);
+        present.forEach(index -> unseen.remove(index.uuid()));
+        since(version).orElse(List.of()).forEach(former -> unseen.remove(former.index()));
+        return unseen.isEmpty() && !skipped.contains(version);
     }
 
     /** The names that have ceased to hold after that version. Empty if this node cannot tell. */

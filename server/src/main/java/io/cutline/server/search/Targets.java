@@ -171,10 +171,11 @@ public final class Targets {
     /** Whether no index was deleted, and no alias changed, in a way that would have given other hits at the cut. */
     boolean wereNamedSoAt(Cut cut, FormerNames formerNames) {
         return !(readsAliases || isIndirect())
-                || formerNames
-                        .since(cut.metadataVersion())
-                        .filter(all -> all.stream().noneMatch(this::differsBy))
-                        .isPresent();
+                || (formerNames.hasSeen(cut.metadataVersion(), cut.indices().keySet())
+                        && formerNames
+                                .since(cut.metadataVersion())
+                                .filter(all -> all.stream().noneMatch(this::differsBy))
+                                .isPresent());
     }
 
     private boolean differsBy(FormerNames.Former former) {

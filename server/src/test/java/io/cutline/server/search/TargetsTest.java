@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TargetsTest {
     private static final IndexInfo NEW =
@@ -121,5 +122,21 @@ class TargetsTest {
         } else {
             assertThatThrownBy(targets::get).hasMessageContaining(outcome);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatCameAndWentUnseenIsNotTakenForNothing(boolean wasAnAlias) {
+        ClusterState before = ClusterState.EMPTY.withIndex(NEW).withVersion(1);
+        ClusterState after =
+                before.withIndex(NEW.withAliases(Map.of(), wasAnAlias ? 2 : 0)).withVersion(5);
+        FormerNames former = new FormerNames();
+        former.note(ClusterState.EMPTY, before);
+        former.note(before, after);
+        var numbers = new Cut.Numbers(0, new long[1]);
+        Cut between = new Cut(1, Map.of(wasAnAlias ? NEW.uuid() : new UUID(2, 2), numbers), 3);
+
+        assertThat(new Targets("logs-*,-hold", true, Caller.UNRESTRICTED, after).wereNamedSoAt(between, former))
+                .isFalse();
     }
 }

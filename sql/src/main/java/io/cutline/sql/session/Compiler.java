@@ -143,8 +143,10 @@ final class Compiler {
             }
             return compile(tokens, declared, zone, synced, watch);
         }
-        ClusterState leased = planned.compiled().listsIndices() ? watch.await(catalog.surelyLeased()) : known;
-        return leased.version() == known.version() ? planned : compile(tokens, declared, zone, leased, watch);
+        // A lease does not promise that the node has heard of a new index.
+        ClusterState newest =
+                planned.compiled().listsIndices() ? watch.await(catalog.sync().copy()) : known;
+        return newest.version() == known.version() ? planned : compile(tokens, declared, zone, newest, watch);
     }
 
     private Planned compile(

@@ -141,4 +141,14 @@ class CutAndCatalogTest {
 
         assertThat(node.queries.getLast().cut().name().orElseThrow().text()).isEqualTo("of_" + index);
     }
+
+    @Test
+    void theCatalogOfANodeThatLagsListsANewIndex() {
+        node.catalogLags = true;
+        node.create("events", "a long");
+
+        run(session, "SELECT table_name FROM information_schema.tables");
+
+        assertThat(node.state().indices()).containsKey("events");
+    }
 }

@@ -218,6 +218,9 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
 
     @Override
     public CompletableFuture<ClusterState> sync() {
+        if (leaseLapsed && cutOff) {
+            return leased();
+        }
         known = agreed;
         return CompletableFuture.completedFuture(known);
     }
