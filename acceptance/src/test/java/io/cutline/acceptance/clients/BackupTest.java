@@ -256,6 +256,18 @@ class BackupTest {
                 [["1.00 1.00 1.00 {1.00}"], ["-0.12 -0.12 -0.12 {-0.12}"]]"""));
     }
 
+    /** It was taken by fd08bf64. Its rule for new fields and its template have values that were ignored then, and are refused now. */
+    @Test
+    void aBackupOfTheThirdFormatIsRestored() throws IOException {
+        Files.createSymbolicLink(
+                dir.resolve("backup"), Program.HOME.resolve("acceptance/src/test/resources/backup-of-format-3"));
+
+        assertThat(run(fresh, "restore").require()).contains("Restored the template lenient");
+
+        assertThat(answer(fresh, "TABLE \"lenient.lines\"").get("rows")).hasToString("[[\"nut\",\"nut\",3]]");
+        assertThat(answer(fresh, "SELECT name FROM lenient_lines").get("rows")).hasToString("[[\"two words\"]]");
+    }
+
     @Test
     void aRestoredIndexKnowsWhereItWasAlwaysDynamic() throws IOException {
         rest.put("/opened", "{\"mappings\": {\"properties\": {\"o\": {\"dynamic\": true}}}}")

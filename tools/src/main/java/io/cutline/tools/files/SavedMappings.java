@@ -18,6 +18,13 @@ final class SavedMappings {
                 part.put("always_dynamic", true);
             }
         });
+        // A rule keeps the text that it was given, and earlier builds ignored this option, where a node now refuses it.
+        mappings.path("dynamic_templates")
+                .valueStream()
+                .flatMap(JsonNode::valueStream)
+                .flatMap(rule -> parts(rule.required("mapping")))
+                .toList()
+                .forEach(field -> field.remove("split_queries_on_whitespace"));
     }
 
     /** As OpenSearch does, and the builds that wrote backups of format 2: 1.005 is 1.00. */
