@@ -6,6 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.Glob;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.cut.CutService;
+import io.cutline.net.state.Asker;
 import io.cutline.net.state.Repository;
 import io.cutline.net.state.Restoring;
 import io.cutline.snapshot.archive.Archive;
@@ -186,6 +187,7 @@ public final class Snapshots {
         List<SnapshotName> doomed = matching(repository, patterns, false);
         Set<UUID> ids = doomed.stream().map(SnapshotName::id).collect(Collectors.toSet());
         Restoring.requireNone(parts.currentState(), restoring -> ids.contains(restoring.snapshotId()));
+        Asker.current().requirePresent().join();
         for (SnapshotName snapshot : doomed) {
             archive.delete(snapshot);
         }

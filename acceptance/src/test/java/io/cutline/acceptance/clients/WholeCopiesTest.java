@@ -128,6 +128,36 @@ class WholeCopiesTest {
         assertThat(column("SELECT _id FROM \"current\"")).containsExactly("1");
     }
 
+    @Test
+    void theIndexOfARestoreThatHasStoppedAnswersNothing() throws IOException {
+        send("PUT /half", "{}");
+        send("PUT /half/_doc/1", "{'n': 'unfit'}");
+        send("PUT /half/_mapping", "{'properties': {'n': {'type': 'long'}}}");
+        send("PUT /half/_doc/2", "{'n': 2}");
+        Map<String, Object> before = answers();
+        tool(cluster.node(0).http(), "backup", indices()).require();
+        empty();
+        AtomicBoolean begun = new AtomicBoolean();
+        try (var proxy = new Interceptor(
+                rest,
+                (request, node) -> request.equals("POST /_bulk") && begun.getAndSet(true)
+                        ? new RestClient.Response(403, "{}")
+                        : node.get())) {
+            assertThat(tool(proxy.address(), "restore", List.of()).exitCode()).isNotZero();
+        }
+
+        assertThat(List.of(
+                        rest.sql("SELECT count(*) FROM half"),
+                        rest.get("/half/_search"),
+                        rest.get("/half/_count"),
+                        rest.get("/half/_doc/2"),
+                        rest.put("/_cuts/early", "{\"indices\": [\"half\"]}"),
+                        rest.get("/_cluster/health")))
+                .allSatisfy(response -> assertThat(response.body()).contains("has only part of a backup"));
+        assertThat(rest.get("/_cat/indices?h=index").body()).isEqualTo("half\n");
+        assertBackupRestores(before);
+    }
+
     private void assertBothCopiesAreWhole() throws IOException {
         Map<String, Object> before = answers();
         send("PUT /_snapshot/r/s?wait_for_completion", "{}");

@@ -60,7 +60,7 @@ final class Diagnosis {
                         Maps.filterKeys(survey.reports(), state.nodes()::containsKey), NodeReport::newestLevel)),
                 survey.leader(state.metadata()),
                 List.copyOf(replicas),
-                Streams.concat(fatal.stream(), lesser.stream(), forgottenReplicas())
+                Streams.concat(fatal.stream(), lesser.stream(), forgottenReplicas(), unfinishedIndices())
                         .toList());
     }
 
@@ -71,6 +71,11 @@ final class Diagnosis {
                 .map(report ->
                         "node %s keeps replicas that may have the only copy of some writes: %s. Before you delete one, read it with: cutline salvage FOLDER"
                                 .formatted(report.getKey(), report.getValue().forgotten()));
+    }
+
+    /** Nor do these, which only their restore can finish. */
+    private Stream<String> unfinishedIndices() {
+        return state.indices().values().stream().flatMap(index -> index.describeUnfinished().stream());
     }
 
     private void examine(IndexInfo index) {

@@ -323,6 +323,7 @@ public final class Documents {
      * @param makeRoom is told how many more bytes the document needs: a wide one before it is fetched. It runs on a thread of its own, and may throw
      */
     public CompletableFuture<Lookup> get(IndexInfo index, String id, IntConsumer makeRoom) {
+        index.requireWhole();
         UUID group = index.groupOf(index.shardOf(id)).id();
         Optional<WriteDoor.Visit> visit = door.enterToRead(index.name(), group);
         if (visit.isEmpty()) {
@@ -364,6 +365,7 @@ public final class Documents {
 
     /** The number of documents, with every write acknowledged before the call. Each group is counted at its own moment. */
     public CompletableFuture<Long> count(IndexInfo index) {
+        index.requireWhole();
         return forEachGroup(index, group -> LeaderCall.start(context, index, group, new Operation.Count()))
                 .thenApply(counts -> counts.stream()
                         .mapToLong(result -> ((Result.Counted) result).documents())

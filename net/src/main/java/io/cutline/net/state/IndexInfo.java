@@ -37,6 +37,9 @@ public record IndexInfo(
         @Added(tag = 20) Optional<Restoring> restoring) {
     public static final int MAX_ALIASES = 1000;
 
+    /** The {@code _meta} that {@code cutline restore} gives an index until all its documents are in. */
+    private static final String UNFINISHED = "{\"cutline_restore\":\"unfinished\"}";
+
     public IndexInfo {
         aliases = aliases.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(aliases));
         restoring = open ? Optional.empty() : restoring;
@@ -67,6 +70,21 @@ public record IndexInfo(
         return restoring
                 .map(source -> source.describe(this))
                 .orElse("index [" + name + "] exists, but some of its shards have no leader yet");
+    }
+
+    /** Why it takes writes and is not read, if so. */
+    public Optional<String> describeUnfinished() {
+        return mapping.meta().equals(UNFINISHED)
+                ? Optional.of(
+                        "index [" + name
+                                + "] has only part of a backup. If `cutline restore` has stopped, delete the index and run that again")
+                : Optional.empty();
+    }
+
+    public void requireWhole() {
+        describeUnfinished().ifPresent(reason -> {
+            throw ErrorCode.UNAVAILABLE.error(reason);
+        });
     }
 
     public IndexInfo restoredFrom(Restoring source) {

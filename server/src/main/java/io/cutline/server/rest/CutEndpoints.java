@@ -88,6 +88,7 @@ public final class CutEndpoints {
                 if (!index.open()) {
                     throw index.notOpen();
                 }
+                index.requireWhole();
                 all.put(index.name(), index);
             }
         }

@@ -329,7 +329,7 @@ final class MappingJson {
 
     static ObjectNode render(Mapping mapping) {
         ObjectNode root = Json.object();
-        if (!mapping.meta().isEmpty()) {
+        if (!mapping.meta().isEmpty() && !mapping.meta().equals("{}")) {
             root.putRawValue("_meta", new RawValue(mapping.meta()));
         }
         mapping.templates()

@@ -222,6 +222,7 @@ final class Transaction {
         if (indices.isEmpty()) {
             return Snapshot.NONE;
         }
+        indices.forEach(IndexInfo::requireWhole);
         String asked = settings.get(Setting.CUT);
         Cuts.Wanted wanted = new Cuts.Wanted(
                 indices,

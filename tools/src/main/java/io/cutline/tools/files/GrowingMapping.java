@@ -45,6 +45,13 @@ final class GrowingMapping {
         return names;
     }
 
+    /** Creates the index with no field, and with the {@code _meta} for which nodes refuse to read it. */
+    void begin() {
+        ObjectNode definition = RemoteIndex.definition(index.settings(), Map.of());
+        definition.withObject("/mappings/_meta").put("cutline_restore", "unfinished");
+        remote.createCopy(definition);
+    }
+
     boolean hasNested() {
         return !nested.isEmpty();
     }
@@ -60,13 +67,13 @@ final class GrowingMapping {
         width = count;
     }
 
-    /** For after the documents, since one may be older than the rule for unmapped fields. */
+    /** For after the documents, since one may be older than the rule for unmapped fields. From here on the index is read. */
     void complete() {
         widenTo(index.fields().size());
         addNested();
-        if (index.mappings() != null) {
-            remote.putMapping(index.mappings());
-        }
+        ObjectNode whole = Json.MAPPER.createObjectNode();
+        whole.putObject("_meta");
+        remote.putMapping(index.mappings() == null ? whole : whole.setAll((ObjectNode) index.mappings()));
     }
 
     private void add(List<String> names) {

@@ -36,10 +36,7 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
         // Columns follow from sources and the mapping, so none is read, and every width is 0.
         Fingerprint found =
                 reader.read(Map.of(index.name(), List.of()), _ -> {}).get(index.name());
-        if (!sent.asFiled.equals(index.contents()) || !found.equals(sent.withoutWidths)) {
-            throw new IllegalStateException("%s differs from the backup: it has %,d documents, and the backup %,d"
-                    .formatted(index.name(), found.documents(), index.contents().documents()));
-        }
+        requireEqual(found, sent.withoutWidths);
         if (index.hasTombstones()) {
             try (var saved = folder.open(BackupFolder.tombstonesName(index.name()))) {
                 Tombstones.restore(
@@ -50,9 +47,9 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
     }
 
     private Sent createAndFill(Early early) throws IOException, SQLException {
-        remote().createCopy(RemoteIndex.definition(index.settings(), Map.of()));
-        reader.requireSameOverHttp(index.name());
         var mapping = new GrowingMapping(index, remote());
+        mapping.begin();
+        reader.requireSameOverHttp(index.name());
         try {
             return fill(mapping, early);
         } catch (RuntimeException refused) {
@@ -87,8 +84,27 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
                 done += importer().run(rows, count -> bar.show(before + count)).saved();
             }
         }
+        requireEqual(sent.asFiled, index.contents());
+        awaitCuts();
         mapping.complete();
         return sent;
+    }
+
+    private void requireEqual(Fingerprint found, Fingerprint expected) {
+        if (!found.equals(expected)) {
+            throw new IllegalStateException("%s differs from the backup: it has %,d documents, and the backup %,d"
+                    .formatted(index.name(), found.documents(), index.contents().documents()));
+        }
+    }
+
+    /** Otherwise the first queries would get a cut that lacks the last documents. Each refresh waits for some seconds. */
+    private void awaitCuts() {
+        long start = System.nanoTime();
+        while (remote().refresh().at("/_shards/failed").asInt() > 0) {
+            if (System.nanoTime() - start > Importer.PATIENCE.toNanos()) {
+                throw new IllegalStateException("no cut has all the documents of " + index.name());
+            }
+        }
     }
 
     private Importer importer() {
