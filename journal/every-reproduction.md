@@ -55,6 +55,6 @@ The others gave the same values, were changed on purpose, or were refused by lin
 | `sql` | 166,000 | One, below |
 | `pg`, `values`, `http`, `ports` | 79,000; 61,000; 15,000; 8,000 | none |
 
-**`bin/fuzz sql` still stops,** after some 21,000 inputs, on seven calls of `to_regtype` beside an unknown function. Each call plans a subquery of the catalog, for 2.4 MB of garbage, and under the fuzzer's hooks the statement took 75 MB of the 64 allowed.
+**`bin/fuzz sql` stopped,** after some 21,000 inputs, on seven calls of `to_regtype` beside an unknown function. Each call plans a subquery of the catalog, for 2.4 MB of garbage, and under the fuzzer's hooks the statement took 75 MB of the 64 allowed.
 The cost grows with the number of calls and no faster, and 7,000 casts did not exhaust a heap of 512 MB, though they took about 15 s. Reading the table of types once, in place of three times, saved 17% and was not kept.
-The bound is unchanged, so give `--keep_going`. That hides any other find of too much allocation, since all have one stack.
+A statement with four or more such look-ups may now allocate 20 MB for each, and all others keep the bound. Finds of too much allocation had one stack, so `--keep_going` hid all but the first. Each now has its own.

@@ -25,10 +25,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** One statement, from the lexer to its plan. It is not run, so it needs no cuts, and of an engine only the memory. */
 final class SqlTarget implements Target, Catalog {
+    /** Each of these plans a subquery of the catalog. */
+    private static final Pattern LOOK_UP = Pattern.compile("reg(type|class)", Pattern.CASE_INSENSITIVE);
+
+    /** One takes under 3 MB, which the fuzzer's hooks raise to 16. Any cost that grows faster than their number is still a find. */
+    private static final long BYTES_PER_LOOK_UP = 20 << 20;
+
+    /** In the input that was fed last. */
+    private long lookUps;
+
     private final ClusterState state = new ClusterState(
             1,
             Map.of(),
@@ -91,7 +101,15 @@ final class SqlTarget implements Target, Catalog {
     }
 
     @Override
+    public long allowanceBytes(int inputBytes) {
+        return Math.max(Target.super.allowanceBytes(inputBytes), BYTES_PER_LOOK_UP * lookUps);
+    }
+
+    @Override
     public void feed(byte[] input) {
+        lookUps = LOOK_UP.matcher(new String(input, StandardCharsets.ISO_8859_1))
+                .results()
+                .count();
         try (Session session = sessions.open(Map.of())) {
             Target.mayRefuse(() -> session.prepare(new String(input, StandardCharsets.UTF_8), List.of()));
         }

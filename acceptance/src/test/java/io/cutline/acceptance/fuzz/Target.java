@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
@@ -40,7 +41,12 @@ interface Target {
                 return;
             }
         }
-        throw new AssertionError(input.length + " bytes of input allocated " + usedBytes);
+        AssertionError find = new AssertionError(input.length + " bytes of input allocated " + usedBytes);
+        // The fuzzer tells finds apart by their stacks, and would take all of these for one.
+        find.setStackTrace(new StackTraceElement[] {
+            new StackTraceElement(getClass().getName(), "input" + Integer.toHexString(Arrays.hashCode(input)), null, -1)
+        });
+        throw find;
     }
 
     /** Any failure but one with a code, other than INTERNAL, is a bug. */
