@@ -34,7 +34,7 @@ The 30 s are for disks that come and go. They put off the return of the leads, a
 **The cost.** Four small syncs a second on every node, and a file `node.probe`. The pong has two new fields, which an older build skips. An older node's disk counts as fast.
 
 **What is left.** A group with one or two voters cannot do without the bad disk. A disk that passes the probe but is too narrow for the log loses its leads by the old check, and gets them back.
-The free space of the disk is still read on the network's threads, so a disk on which even that hangs stalls a thread that takes writes.
+Reading the free space could hang too, which was [fixed later](free-space-hangs.md).
 
 **Attacked.** Someone who had not written the fix made leaders give way at random on real Ratis for 70 s, through 321 changes of voters and 93 terms, and 96 times in the middle of a change.
 No acknowledged write was lost, and no leader was confirmed after a later one. The metadata's leases rest on such confirmations, and not on an election's timeout.

@@ -34,7 +34,7 @@ public final class WriteGate {
         record Refused(ErrorCode code, String reason) implements Verdict {}
     }
 
-    private final FileStore disk;
+    private final FreeSpace free;
     private final long reserveBytes;
     private final ChildPool underWay;
     private final ChildPool forSmall;
@@ -49,14 +49,15 @@ public final class WriteGate {
     public WriteGate(Path dataFolder, ChildPool underWay) throws IOException {
         this.underWay = underWay;
         forSmall = underWay.reserveForSmall();
-        disk = Files.getFileStore(dataFolder);
+        FileStore disk = Files.getFileStore(dataFolder);
+        free = new FreeSpace(disk::getUsableSpace, System::nanoTime);
         reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 20);
     }
 
     /** Never blocks. Only a request with a wide document gets its verdict later. */
     CompletableFuture<Verdict> admit(GroupCalls.Operation.Apply apply, GroupMachine machine) {
         int bytes = apply.bytes();
-        if (freeBytes() - bytes < reserveBytes && !apply.freesDisk()) {
+        if (free.bytes() - bytes < reserveBytes && !apply.freesDisk()) {
             return refuse(ErrorCode.DISK_FULL, "the disk of the shard's leader is nearly full");
         }
         if (!underWay.tryCharge(bytes)) {
@@ -122,14 +123,6 @@ public final class WriteGate {
 
     /** How much more the disk takes before it is short of space. */
     long spareBytes() {
-        return freeBytes() - 2 * reserveBytes;
-    }
-
-    private long freeBytes() {
-        try {
-            return disk.getUsableSpace();
-        } catch (IOException e) {
-            return 0;
-        }
+        return free.bytes() - 2 * reserveBytes;
     }
 }
