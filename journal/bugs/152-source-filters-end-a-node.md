@@ -16,7 +16,8 @@ at each level. Neither was charged to the pool.
 
 **Cost.** None.
 
-**Left.** The time to filter still grows with a document's keys times the length of their path, where a pattern has a star in its middle.
+**Attacked.** A model's independent test showed that filtering outlived its client. After five abandoned `GET`s of an odd document of 2 MB with
+`_source_excludes=*secret*`, the node was busy 20 s later, and a plain `GET` of it got 429. Each key had its whole path searched again.
 
-**Attacked.** A model's independent test showed that this work outlives its client. After five abandoned `GET`s of an odd document of 2 MB with
-`_source_excludes=*secret*`, the node was busy 20 s later, and a plain `GET` of it got 429. That is open, and has no test.
+**The second fix.** A pattern remembers how far it has got in the path, and filtering stops when the client goes. `repro/source_filter_outlives_its_client.py` and
+`SourceFilterTest.aKeyCostsNoMoreForLyingUnderLongOnes` show it.

@@ -1,25 +1,53 @@
 package io.cutline.core;
 
+import io.cutline.core.cpu.Effort;
+
 /** Patterns of names, in which a star stands for any text and nothing else is special. */
 public final class Glob {
+    private static final long STEPS_PER_TRY = 16;
+
     private Glob() {}
 
     public static boolean matches(String pattern, CharSequence name) {
-        int star = pattern.indexOf('*');
-        if (star < 0 || !hasAt(name, 0, pattern.substring(0, star))) {
-            return pattern.contentEquals(name);
+        return Progress.of(pattern).over(name).matches(name);
+    }
+
+    /**
+     * How far a pattern has got in a name that may grow, so that no part of that is searched twice.
+     *
+     * @param done the pattern has been found before this place, which is 0 or follows a star
+     * @param at where in the name its next piece may begin
+     */
+    public record Progress(String pattern, int done, int at) {
+        public static Progress of(String pattern) {
+            return new Progress(pattern, 0, 0);
         }
-        int at = star;
-        for (int next = pattern.indexOf('*', star + 1); next >= 0; next = pattern.indexOf('*', star + 1)) {
-            int found = indexOf(name, pattern.substring(star + 1, next), at);
-            if (found < 0) {
-                return false;
+
+        /** For a name that begins with the last one. */
+        public Progress over(CharSequence name) {
+            int piece = done;
+            int from = at;
+            for (int star = pattern.indexOf('*', piece); star >= 0; star = pattern.indexOf('*', piece)) {
+                String part = pattern.substring(piece, star);
+                int found = piece > 0 ? indexOf(name, part, from) : hasAt(name, 0, part) ? 0 : -1;
+                if (found < 0) {
+                    from = piece == 0 ? 0 : Math.max(from, name.length() - part.length() + 1);
+                    break;
+                }
+                from = found + part.length();
+                piece = star + 1;
             }
-            at = found + next - star - 1;
-            star = next;
+            Effort.spend(STEPS_PER_TRY + pattern.length() + from - at);
+            return new Progress(pattern, piece, from);
         }
-        int rest = pattern.length() - star - 1;
-        return name.length() - at >= rest && hasAt(name, name.length() - rest, pattern.substring(star + 1));
+
+        /** For the name that it was last taken {@link #over}. */
+        public boolean matches(CharSequence name) {
+            int start = name.length() - (pattern.length() - done);
+            return (done == 0 ? start == 0 : start >= at)
+                    && pattern.indexOf('*', done) < 0
+                    && hasAt(name, start, pattern.substring(done));
+        }
     }
 
     private static boolean hasAt(CharSequence name, int at, String part) {

@@ -75,4 +75,7 @@ public interface Engine {
 
     /** The pool that those accounts draw on. */
     MemoryPool pool();
+
+    /** While it is idle, running queries may take its memory as they would an idle cursor's. By default none does. */
+    default void setIdle(IdleHolder holder, boolean isIdle) {}
 }

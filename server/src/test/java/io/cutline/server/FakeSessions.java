@@ -16,6 +16,7 @@ import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.parse.Declared;
 import io.cutline.sql.parse.SqlException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -38,6 +39,8 @@ import java.util.stream.LongStream;
  */
 public final class FakeSessions implements Sessions {
     public volatile long parameterBytes;
+    public volatile boolean isIdle;
+    public volatile boolean maySend = true;
     public static final int BATCH_ROWS = 1000;
 
     public final AtomicInteger openSessions = new AtomicInteger();
@@ -75,6 +78,27 @@ public final class FakeSessions implements Sessions {
         private final Set<Result> results = new HashSet<>();
         private volatile CompletableFuture<Void> waiting = new CompletableFuture<>();
         private Status status = Status.IDLE;
+
+        @Override
+        public RequestLimits asOneRequest(Duration spent) {
+            return new RequestLimits() {
+                @Override
+                public void check() {}
+
+                @Override
+                public void beginAnswer() {}
+
+                @Override
+                public void setIdle(boolean idle) {
+                    isIdle = idle;
+                }
+
+                @Override
+                public boolean maySend() {
+                    return maySend;
+                }
+            };
+        }
 
         @Override
         public void chargeParameters(long bytes) {

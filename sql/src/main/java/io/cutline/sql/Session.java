@@ -3,6 +3,7 @@ package io.cutline.sql;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.sql.parse.Declared;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,24 @@ public interface Session extends AutoCloseable {
 
     /** Notes what the values take, in all, that the protocol keeps for this session's cursors. More can be refused. */
     void chargeParameters(long bytes);
+
+    /** The limits of a session that serves one request. */
+    interface RequestLimits {
+        /** Throws if the request has run out of time. For the work between its statements. */
+        void check();
+
+        /** Its statements have ended. Until the session is closed, their answer counts as an open query. */
+        void beginAnswer();
+
+        /** While its client reads nothing, its memory may be taken like an idle cursor's. */
+        void setIdle(boolean isIdle);
+
+        /** False once it has lost its memory, its user or its time. The client must then be dropped. */
+        boolean maySend();
+    }
+
+    /** From here on, all that the session does shares one {@code statement_timeout}, of which so much is spent. */
+    RequestLimits asOneRequest(Duration spent);
 
     /** As SET does. */
     void set(String name, String value);

@@ -184,6 +184,13 @@ public final class Admission {
         }
     }
 
+    /** Counts an answer among the caller's open queries until the result is run, which must be done once. It is never refused. */
+    public Runnable countAnswer(Caller caller) {
+        boolean counted =
+                caller.limit(Limit.Resource.CONCURRENT_QUERIES).isPresent() && count(caller.name(), Long.MAX_VALUE);
+        return counted ? () -> uncount(caller.name()) : () -> {};
+    }
+
     private synchronized boolean count(String user, long most) {
         return openByUser.count(user) < most && openByUser.add(user);
     }

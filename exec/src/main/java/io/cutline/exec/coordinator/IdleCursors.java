@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.settings.NodeSetting;
+import io.cutline.exec.IdleHolder;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -23,17 +24,7 @@ final class IdleCursors {
     /** Idle cursors can count on this share of the memory for queries. Memory counts as short beyond it. */
     private static final int SHARE = 4;
 
-    /** A query with a reader. */
-    interface Cursor {
-        long heldBytes();
-
-        /** Gives back what it can at once, without waiting for any lock of its own. It is cancelled next. */
-        void evict(CutlineException reason);
-
-        void cancel(CutlineException reason);
-    }
-
-    private final Set<Cursor> idle = ConcurrentHashMap.newKeySet();
+    private final Set<IdleHolder> idle = ConcurrentHashMap.newKeySet();
     private final ChildPool queries;
     private final Executor executor;
 
@@ -48,7 +39,7 @@ final class IdleCursors {
         return queries.usedBytes() > shareBytes() ? PATIENCE_WHEN_SHORT : PATIENCE;
     }
 
-    void mark(Cursor run, boolean isIdle) {
+    void mark(IdleHolder run, boolean isIdle) {
         if (isIdle) {
             idle.add(run);
         } else {
@@ -65,7 +56,7 @@ final class IdleCursors {
     }
 
     private boolean endLargest(long wantedBytes) {
-        record Held(Cursor run, long bytes) {}
+        record Held(IdleHolder run, long bytes) {}
         List<Held> largestFirst = idle.stream()
                 .map(run -> new Held(run, run.heldBytes()))
                 .sorted(Comparator.comparingLong(Held::bytes).reversed())

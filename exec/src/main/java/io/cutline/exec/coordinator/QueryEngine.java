@@ -10,6 +10,7 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
+import io.cutline.exec.IdleHolder;
 import io.cutline.exec.admission.Admission;
 import io.cutline.exec.admission.ColdStart;
 import io.cutline.exec.admission.Permit;
@@ -168,6 +169,11 @@ public final class QueryEngine implements Engine, AutoCloseable {
     @Override
     public Memory newAccount() {
         return coordinator.accounts().get();
+    }
+
+    @Override
+    public void setIdle(IdleHolder holder, boolean isIdle) {
+        coordinator.idleCursors().mark(holder, isIdle);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
+import io.cutline.exec.IdleHolder;
 import io.cutline.exec.admission.Permit;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.spill.Spill;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
  * <p>Until it has given a row, a query that finds memory short may drop all that it holds, queue, and start over at the same cut.
  * Until then it may also change to a better plan, if a table is far from its estimate.
  */
-final class QueryRun implements Execution, OutputBuffer.Owner, IdleCursors.Cursor {
+final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     private final Coordinator coordinator;
     private final OutputBuffer output;
     private final Memory outputMemory;

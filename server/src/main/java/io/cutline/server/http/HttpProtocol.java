@@ -1,5 +1,6 @@
 package io.cutline.server.http;
 
+import com.google.common.base.Throwables;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
@@ -140,6 +141,10 @@ public final class HttpProtocol implements Protocol {
         } catch (ClientGone gone) {
             throw gone;
         } catch (RuntimeException | StackOverflowError e) {
+            // Jackson wraps what its stream throws.
+            if (Throwables.getRootCause(e) instanceof ClientGone gone) {
+                throw gone;
+            }
             CutlineException failure = CutlineException.of(e);
             if (failure.code() == ErrorCode.INTERNAL) {
                 LOG.error("{} failed", routeName, e);

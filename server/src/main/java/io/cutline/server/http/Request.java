@@ -51,6 +51,6 @@ public record Request(
     /** For an endpoint that is about to parse the whole body. */
     public void chargeTree() {
         int treeBytesPerByte = 16;
-        memory.grow((long) treeBytesPerByte * body.length);
+        memory.grow(Math.max((long) treeBytesPerByte * body.length, TreeSize.of(body)));
     }
 }

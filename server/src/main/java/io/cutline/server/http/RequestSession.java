@@ -2,16 +2,18 @@ package io.cutline.server.http;
 
 import com.google.common.collect.ImmutableMap;
 import io.cutline.core.ErrorCode;
+import io.cutline.server.net.Client;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** A SQL session for one request. Its cut is no older than its connection's last, and it is cancelled if the client goes. */
-public final class RequestSession implements AutoCloseable {
+/** A SQL session for one request. Its cut is no older than its connection's last, and it is cancelled if the client goes. One timeout covers all its statements, the work between them, and the sending of their answer. */
+public final class RequestSession implements AutoCloseable, Client.Sender {
     /** The options of a request that are settings, and those settings' names. */
     private static final ImmutableMap<String, String> SETTINGS = ImmutableMap.of(
             "cut", "cutline.cut",
@@ -24,11 +26,19 @@ public final class RequestSession implements AutoCloseable {
 
     private final Request request;
     private final Session session;
+    private final Session.RequestLimits limits;
     private long chargedBytes;
 
     public RequestSession(Sessions sessions, Request request) {
+        this(sessions, request, Duration.ZERO);
+    }
+
+    /** @param spent on earlier attempts */
+    public RequestSession(Sessions sessions, Request request, Duration spent) {
         this.request = request;
         session = sessions.open(Map.of("user", request.caller().name()), request.caller());
+        limits = session.asOneRequest(spent);
+        request.client().sendFor(this);
         request.client().whenGone(session::cancel);
         session.advanceTo(request.client().leastCut());
     }
@@ -72,9 +82,31 @@ public final class RequestSession implements AutoCloseable {
         return chargedBytes;
     }
 
+    /** Throws if the client has gone, or the time has run out. */
+    public void checkpoint() {
+        limits.check();
+        request.client().checkpoint();
+    }
+
+    /** As {@link Session.RequestLimits#beginAnswer}. */
+    public void beginAnswer() {
+        limits.beginAnswer();
+    }
+
+    @Override
+    public void setIdle(boolean isIdle) {
+        limits.setIdle(isIdle);
+    }
+
+    @Override
+    public boolean maySend() {
+        return limits.maySend();
+    }
+
     @Override
     public void close() {
         try (session) {
+            request.client().stopSendingFor();
             // An error, too, can tell the client what a cut holds.
             request.client().advanceTo(session.leastCut());
             request.client().whenGone(() -> {});

@@ -94,10 +94,10 @@ final class Response extends OutputStream {
             json.useDefaultPrettyPrinter();
         }
         body.write(json);
-        if (pretty) {
-            json.writeRaw('\n');
-        }
         json.close();
+        if (pretty) {
+            pending.writeByte('\n');
+        }
     }
 
     private HttpResponse head(int status, String contentType, boolean keepAlive) {

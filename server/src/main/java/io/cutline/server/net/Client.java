@@ -32,6 +32,7 @@ public final class Client {
     private static final Object END = new Object();
     private static final Object LEAVE = new Object();
     private static final Duration MAX_WRITE_STALL = Duration.ofMinutes(10);
+    private static final Duration ASK_SENDER_EVERY = Duration.ofMillis(200);
 
     private final SocketChannel channel;
     private final String address;
@@ -46,6 +47,7 @@ public final class Client {
     private volatile boolean discarded;
     private volatile Runnable cancelWork = () -> {};
     private ChannelFuture lastWrite;
+    private Optional<Sender> sender = Optional.empty();
     private boolean leaving;
     private long leastCut;
     private long requestReadNanos;
@@ -71,6 +73,15 @@ public final class Client {
 
     /** The event by which a codec tells how much it holds of a message that has yet to arrive in full. */
     public record Unfinished(long bytes) {}
+
+    /** A request that holds something while its reply is sent. It is called on the connection's thread. */
+    public interface Sender {
+        /** Whether the client is keeping it waiting. */
+        void setIdle(boolean isIdle);
+
+        /** If not, the connection is dropped. */
+        boolean maySend();
+    }
 
     /** @param visit present if the client has yet to log in */
     Client(SocketChannel channel, Door door, Optional<Strangers.Visit> visit, Lobby lobby, Protocol protocol) {
@@ -174,6 +185,28 @@ public final class Client {
             answer.complete(false);
         }
         return answer;
+    }
+
+    /** For long work on the connection's thread. Nothing preempts a virtual thread, and other connections need its carrier. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    public void checkpoint() {
+        if (!channel.isActive()) {
+            throw ErrorCode.CANCELLED.error("the client has gone");
+        }
+        Thread.yield();
+    }
+
+    /** Names whom {@link #send} works for from now on. */
+    public void sendFor(Sender request) {
+        sender = Optional.of(request);
+    }
+
+    /** It first waits until one more message can be sent at once, since the request is charged no longer while it sends its last. */
+    public void stopSendingFor() {
+        if (isSending()) {
+            awaitLastWrite();
+        }
+        sender = Optional.empty();
     }
 
     /** Throws OVERLOADED if the request at hand has waited too long for a thread, and a crowd waits behind it. */
@@ -315,7 +348,28 @@ public final class Client {
     }
 
     private boolean awaitLastWrite() {
+        if (sender.isPresent() && !awaitLastWriteFor(sender.get())) {
+            drop();
+            return false;
+        }
         return lastWrite.awaitUninterruptibly(MAX_WRITE_STALL.toMillis()) && lastWrite.isSuccess();
+    }
+
+    private boolean awaitLastWriteFor(Sender request) {
+        long waits = 0;
+        try {
+            for (; request.maySend() && waits < MAX_WRITE_STALL.toMillis() / ASK_SENDER_EVERY.toMillis(); waits++) {
+                if (lastWrite.awaitUninterruptibly(ASK_SENDER_EVERY.toMillis())) {
+                    return true;
+                }
+                request.setIdle(true);
+            }
+            return false;
+        } finally {
+            if (waits > 0) {
+                request.setIdle(false);
+            }
+        }
     }
 
     private void resumeReading() {

@@ -8,6 +8,7 @@ import io.cutline.cluster.data.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
+import io.cutline.core.cpu.Effort;
 import io.cutline.cut.CutService;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
@@ -126,7 +127,7 @@ public final class DocumentEndpoints {
         SourceFilter filter = SourceFilter.of(request, MissingNode.getInstance());
         Lookup lookup = lookUp(request, index, id, filter).join();
         return new Reply.Streamed(
-                lookup instanceof Lookup.Found ? 200 : 404, json -> write(json, index, id, lookup, filter));
+                lookup instanceof Lookup.Found ? 200 : 404, json -> write(json, request, index, id, lookup, filter));
     }
 
     private Reply tombstones(Request request) {
@@ -180,6 +181,7 @@ public final class DocumentEndpoints {
             json.writeArrayFieldStart("docs");
             Map<String, CompletableFuture<IndexInfo>> indices = new LinkedHashMap<>();
             for (int from = 0; from < wanted.size(); from += GETS_AT_ONCE) {
+                request.client().requirePresent();
                 List<Wanted> some = wanted.subList(from, Math.min(wanted.size(), from + GETS_AT_ONCE));
                 List<CompletableFuture<Reply.Writer>> answers = some.stream()
                         .map(each -> indices.computeIfAbsent(
@@ -187,8 +189,8 @@ public final class DocumentEndpoints {
                                         name -> CompletableFuture.supplyAsync(
                                                 () -> readable(request, name), Runnable::run))
                                 .thenCompose(index -> lookUp(request, index, each.id(), each.filter())
-                                        .<Reply.Writer>thenApply(
-                                                lookup -> out -> write(out, index, each.id(), lookup, each.filter())))
+                                        .<Reply.Writer>thenApply(lookup ->
+                                                out -> write(out, request, index, each.id(), lookup, each.filter())))
                                 .exceptionally(failure -> out -> write(out, each, CutlineException.of(failure))))
                         .toList();
                 // None may still be charging the request's memory if the client turns out to have gone.
@@ -244,7 +246,8 @@ public final class DocumentEndpoints {
         json.writeEndObject();
     }
 
-    private static void write(JsonGenerator json, IndexInfo index, String id, Lookup lookup, SourceFilter filter)
+    private static void write(
+            JsonGenerator json, Request request, IndexInfo index, String id, Lookup lookup, SourceFilter filter)
             throws IOException {
         json.writeStartObject();
         WriteJson.identity(json, index, id);
@@ -258,7 +261,9 @@ public final class DocumentEndpoints {
                             json,
                             filter.keepsAll()
                                     ? source
-                                    : filter.apply(new String(source, StandardCharsets.UTF_8))
+                                    : Effort.under(
+                                                    request.client()::checkpoint,
+                                                    () -> filter.apply(new String(source, StandardCharsets.UTF_8)))
                                             .getBytes(StandardCharsets.UTF_8));
                 }
             }

@@ -86,6 +86,7 @@ public final class SqlEndpoint {
                 } else {
                     runAlone(own, body, withSeqNos, json);
                 }
+                json.flush();
             }
         });
     }

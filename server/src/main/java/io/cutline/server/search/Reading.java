@@ -1,5 +1,6 @@
 package io.cutline.server.search;
 
+import com.google.common.base.Stopwatch;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
@@ -13,12 +14,14 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.NamedCut;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.RequestSession;
+import io.cutline.server.http.TreeSize;
 import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -60,18 +63,20 @@ final class Reading implements AutoCloseable {
     private Runnable checkpoint = () -> {};
     private long uncharged;
 
-    private Reading(Catalog catalog, Cuts cuts, Sessions sessions, Request request) {
+    private Reading(Catalog catalog, Cuts cuts, Sessions sessions, Request request, Duration spent) {
         this.catalog = catalog;
         this.cuts = cuts;
         this.request = request;
-        own = new RequestSession(sessions, request);
+        own = new RequestSession(sessions, request, spent);
     }
 
     /** The work is begun again if what it names changes before it has its cut. */
     static <T> T of(Catalog catalog, Cuts cuts, Sessions sessions, Request request, Work<T> work) {
+        Stopwatch time = Stopwatch.createStarted();
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-            try (Reading reading = new Reading(catalog, cuts, sessions, request)) {
-                reading.own.takeOverBody(BYTES_PER_BYTE_OF_BODY * request.body().length);
+            try (Reading reading = new Reading(catalog, cuts, sessions, request, time.elapsed())) {
+                reading.own.takeOverBody(
+                        Math.max(BYTES_PER_BYTE_OF_BODY * request.body().length, TreeSize.of(request.body())));
                 reading.own.configure(request::param);
                 if (attempt > 0) {
                     reading.set("cutline.freshness", "latest");
@@ -109,6 +114,17 @@ final class Reading implements AutoCloseable {
             uncharged = 0;
             own.charge(due);
         }
+    }
+
+    /** For work outside any statement. It ends early if the client goes, or the time runs out. */
+    <T> T compute(Supplier<T> work) {
+        own.checkpoint();
+        return Effort.under(own::checkpoint, work);
+    }
+
+    /** After its last statement. */
+    void beginAnswer() {
+        own.beginAnswer();
     }
 
     /** If making it fails, what was charged meanwhile is left to the request's other work. */
@@ -169,7 +185,9 @@ final class Reading implements AutoCloseable {
             List<Running<J>> round = new ArrayList<>();
             List.copyOf(live)
                     .forEach(job -> asPartOf.accept(
-                            job, () -> job.nextRound().forEach(step -> round.add(prepare(job, step, round.size())))));
+                            job,
+                            () -> compute(job::nextRound)
+                                    .forEach(step -> round.add(prepare(job, step, round.size())))));
             round.removeIf(running -> !live.contains(running.job()));
             live.retainAll(round.stream().map(Running::job).toList());
             if (!round.isEmpty()) {

@@ -94,7 +94,7 @@ public final class SearchEndpoints {
     }
 
     private static Targets targets(Reading reading, Request request) {
-        return reading.targets(names(request), request.flag(MAY_BE_MISSING));
+        return reading.compute(() -> reading.targets(names(request), request.flag(MAY_BE_MISSING)));
     }
 
     private static ObjectNode bodyWith(List<String> params, Request request) {
@@ -111,12 +111,14 @@ public final class SearchEndpoints {
                 200,
                 json -> Reading.of(catalog, cuts, sessions, request, reading -> {
                     Reply.Writer fields = work.apply(reading);
+                    reading.beginAnswer();
                     json.writeStartObject();
                     fields.write(json);
                     json.writeFieldName("cut");
                     json.writeRawValue(
                             reading.cut().map(cut -> cut.toJson(withSeqNos)).orElse("null"));
                     json.writeEndObject();
+                    json.flush();
                     return null;
                 }));
     }
@@ -132,8 +134,8 @@ public final class SearchEndpoints {
             }
         });
         return answer(request, reading -> {
-            Search search = search(reading, targets(reading, request), body, request);
             limitTime(reading, request, List.of(body));
+            Search search = search(reading, targets(reading, request), body, request);
             reading.run(search);
             return json -> write(json, search, request);
         });
@@ -144,7 +146,8 @@ public final class SearchEndpoints {
                 && !body.path("track_total_hits").asText().equals("false")) {
             body.put("track_total_hits", true);
         }
-        return new Search(reading, targets, body, SourceFilter.of(request, body.path("_source")));
+        return reading.compute(
+                () -> new Search(reading, targets, body, SourceFilter.of(request, body.path("_source"))));
     }
 
     private static void write(JsonGenerator json, Search search, Request request) throws IOException {
@@ -193,6 +196,7 @@ public final class SearchEndpoints {
                 .mapToObj(i -> lines.get(2 * i + 1))
                 .toList();
         return answer(request, reading -> {
+            limitTime(reading, request, bodies);
             Reply.Writer[] answers = new Reply.Writer[bodies.size()];
             Map<Search, Integer> places = new LinkedHashMap<>();
             for (int i = 0; i < answers.length; i++) {
@@ -211,7 +215,6 @@ public final class SearchEndpoints {
                     answers[i] = Reply.error(e).body();
                 }
             }
-            limitTime(reading, request, bodies);
             reading.run(
                     List.copyOf(places.keySet()),
                     (search, failure) ->
@@ -260,9 +263,9 @@ public final class SearchEndpoints {
                 "ignore_throttled");
         header.oneOf("allow_no_indices", "true");
         List<String> names = Json.texts(header.get("index"), "index");
-        return reading.targets(
+        return reading.compute(() -> reading.targets(
                 names.isEmpty() ? names(request) : String.join(",", names),
-                header.flag(MAY_BE_MISSING, request.flag(MAY_BE_MISSING)));
+                header.flag(MAY_BE_MISSING, request.flag(MAY_BE_MISSING))));
     }
 
     private Reply delete(Request request) {
@@ -273,7 +276,8 @@ public final class SearchEndpoints {
                 reading.set("cutline.freshness", "latest");
             }
             Targets targets = targets(reading, request);
-            DeleteByQuery deletion = new DeleteByQuery(reading, targets, body, documents, request.caller());
+            DeleteByQuery deletion =
+                    reading.compute(() -> new DeleteByQuery(reading, targets, body, documents, request.caller()));
             deletion.run();
             ObjectNode report = deletion.report();
             if (refresh && !Refresh.await(cuts, targets.indices()).isEmpty()) {

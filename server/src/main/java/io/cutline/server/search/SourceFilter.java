@@ -81,7 +81,8 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
         try (JsonParser json = Json.SKIMMERS.createParser(source.substring(source.indexOf('{')))) {
             StringBuilder kept = new StringBuilder();
             json.nextToken();
-            copyObject(json, new StringBuilder(), includes.isEmpty(), kept);
+            copyObject(
+                    json, new StringBuilder(), new Place(includes.isEmpty(), begin(includes), begin(excludes)), kept);
             return kept.toString();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -89,21 +90,21 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
     }
 
     /** Each of these says whether it has copied anything from inside the value. All levels share one path, since keys may be long. */
-    private boolean copyObject(JsonParser json, StringBuilder path, boolean included, StringBuilder kept)
+    private boolean copyObject(JsonParser json, StringBuilder path, Place place, StringBuilder kept)
             throws IOException {
         int start = kept.append('{').length();
         int prefixLength = path.length();
         while (json.nextToken() != JsonToken.END_OBJECT) {
             Effort.step();
             path.append(json.currentName());
-            boolean whole = included || matches(includes, path);
+            Place inner = place.at(path);
             int before = kept.length();
             quote(json.currentName(), kept.append(before > start ? "," : "")).append(':');
             json.nextToken();
-            if (matches(excludes, path)) {
+            if (matches(inner.excludes(), path)) {
                 json.skipChildren();
                 kept.setLength(before);
-            } else if (!copyValue(json, path, whole, kept) && !whole) {
+            } else if (!copyValue(json, path, inner, kept) && !inner.included()) {
                 kept.setLength(before);
             }
             path.setLength(prefixLength);
@@ -111,31 +112,49 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
         return kept.append('}').length() > start + 1;
     }
 
-    private boolean copyValue(JsonParser json, StringBuilder path, boolean included, StringBuilder kept)
-            throws IOException {
+    private boolean copyValue(JsonParser json, StringBuilder path, Place place, StringBuilder kept) throws IOException {
         if (json.hasToken(JsonToken.START_OBJECT)) {
-            boolean copied = copyObject(json, path.append('.'), included, kept);
+            boolean copied = copyObject(json, path.append('.'), place, kept);
             path.setLength(path.length() - 1);
             return copied;
         } else if (json.hasToken(JsonToken.START_ARRAY)) {
             int start = kept.append('[').length();
             while (json.nextToken() != JsonToken.END_ARRAY) {
                 int before = kept.length();
-                if (!copyValue(json, path, included, kept.append(before > start ? "," : ""))) {
+                if (!copyValue(json, path, place, kept.append(before > start ? "," : ""))) {
                     kept.setLength(before);
                 }
             }
             return kept.append(']').length() > start + 1;
-        } else if (included && json.hasToken(JsonToken.VALUE_STRING)) {
+        } else if (place.included() && json.hasToken(JsonToken.VALUE_STRING)) {
             quote(json.getText(), kept);
-        } else if (included) {
+        } else if (place.included()) {
             kept.append(json.getText());
         }
-        return included;
+        return place.included();
     }
 
-    private static boolean matches(List<String> patterns, StringBuilder path) {
-        return patterns.stream().anyMatch(pattern -> Glob.matches(pattern, path) || Glob.matches(pattern + ".*", path));
+    /** How far each pattern has got in a path. A key then costs no more for lying under long ones. */
+    private record Place(boolean included, List<Glob.Progress> includes, List<Glob.Progress> excludes) {
+        Place at(StringBuilder longer) {
+            List<Glob.Progress> further = included ? List.of() : over(includes, longer);
+            return new Place(included || matches(further, longer), further, over(excludes, longer));
+        }
+
+        private static List<Glob.Progress> over(List<Glob.Progress> patterns, StringBuilder path) {
+            return patterns.stream().map(pattern -> pattern.over(path)).toList();
+        }
+    }
+
+    private static List<Glob.Progress> begin(List<String> patterns) {
+        return patterns.stream()
+                .flatMap(name -> Stream.of(name, name + ".*"))
+                .map(Glob.Progress::of)
+                .toList();
+    }
+
+    private static boolean matches(List<Glob.Progress> patterns, StringBuilder path) {
+        return patterns.stream().anyMatch(pattern -> pattern.matches(path));
     }
 
     private static StringBuilder quote(String text, StringBuilder out) {

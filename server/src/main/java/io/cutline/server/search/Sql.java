@@ -1,6 +1,7 @@
 package io.cutline.server.search;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -45,6 +46,7 @@ final class Sql {
 
     /** @param template a constant, with a question mark for each of the pieces */
     static Sql of(String template, Sql... pieces) {
+        Effort.step();
         Sql sql = new Sql();
         int from = 0;
         for (Sql piece : pieces) {

@@ -266,6 +266,15 @@ class HttpProtocolTest {
         assertThat(sessions.parameterBytes).isGreaterThan(60_000);
     }
 
+    @Test
+    void aClientThatDoesNotReadIsDroppedOnceItsSessionSaysSo() throws IOException {
+        post("/_sql", "{\"query\": \"rows 1000000000\"}");
+        await().atMost(Duration.ofMinutes(1)).until(() -> sessions.isIdle);
+        sessions.maySend = false;
+        await().atMost(Duration.ofMinutes(1)).until(() -> sessions.openSessions.get() == 0);
+        assertThat(sessions.isIdle).isFalse();
+    }
+
     private static Reply text(String text) {
         return new Reply.Text("text/plain", text);
     }

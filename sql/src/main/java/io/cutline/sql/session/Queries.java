@@ -46,6 +46,7 @@ final class Queries implements QueryResult.Owner {
     private final Set<QueryResult> open = new HashSet<>();
     private volatile CancellationToken active;
     private volatile boolean abandoned;
+    private Optional<OneRequest> request = Optional.empty();
 
     Queries(SqlService.Host host, Settings settings, Transaction transaction) {
         this.host = host;
@@ -59,8 +60,14 @@ final class Queries implements QueryResult.Owner {
         return watch(Duration.ZERO);
     }
 
+    /** Has each statement's time count from the start of a request. */
+    void servePartOf(OneRequest whole) {
+        request = Optional.of(whole);
+    }
+
     /** For a statement that has already taken some of its time. */
-    CancellationToken watch(Duration spent) {
+    CancellationToken watch(Duration ownTime) {
+        Duration spent = request.map(OneRequest::age).orElse(ownTime);
         Duration timeout = settings.duration(Setting.STATEMENT_TIMEOUT);
         Duration left = timeout.compareTo(spent) > 0 ? timeout.minus(spent) : Duration.ofNanos(1);
         active = new CancellationToken(

@@ -54,6 +54,7 @@ final class SessionMemory implements AutoCloseable {
     }
 
     private final Engine engine;
+    private final KeptByUsers.Share share;
     private final long limitBytes;
     private final LongSupplier cursorBytes;
     private final Map<String, Kept> named = new HashMap<>();
@@ -69,7 +70,8 @@ final class SessionMemory implements AutoCloseable {
     private int lastLength;
 
     /** @param cursorBytes what the session's open queries hold in the engine */
-    SessionMemory(Engine engine, long limitBytes, LongSupplier cursorBytes) {
+    SessionMemory(Engine engine, long limitBytes, LongSupplier cursorBytes, KeptByUsers.Share share) {
+        this.share = share;
         this.engine = engine;
         this.limitBytes = limitBytes;
         this.cursorBytes = cursorBytes;
@@ -118,6 +120,7 @@ final class SessionMemory implements AutoCloseable {
     private void change(long moreBytes) {
         if (moreBytes > 0) {
             requireRoom();
+            requireShare(moreBytes);
         }
         cover(moreBytes);
     }
@@ -140,10 +143,18 @@ final class SessionMemory implements AutoCloseable {
         }
         long shortText = name.isEmpty() || last != null ? 0 : (long) BYTES_PER_CHARACTER * lastLength;
         long smallBytes = shortText + ObjectVector.widthOf(name) + moreBytes;
+        if (!name.isEmpty()) {
+            requireShare(smallBytes + (last == null ? 0 : last.used()));
+        }
         cover(smallBytes);
         Kept before = named.put(name, new Kept(last, smallBytes));
         last = null;
         Optional.ofNullable(before).ifPresent(Kept::release);
+        share.set(longBytes + rest.used());
+    }
+
+    private void requireShare(long moreBytes) {
+        share.require(longBytes + restBytes() + moreBytes);
     }
 
     /** Keeps the statement that now has this name charged, until the result is run. */
@@ -160,12 +171,23 @@ final class SessionMemory implements AutoCloseable {
                 .forEach(name -> named.remove(name).release());
     }
 
+    /** From any thread. What all but the long statements take. */
+    long keptBytes() {
+        return rest.used();
+    }
+
+    /** From any thread, for a session that is about to be closed. */
+    void giveUpKept() {
+        rest.close();
+    }
+
     private long restBytes() {
         return shortBytes + parameterBytes + settingBytes;
     }
 
     private void cover(long moreBytes) {
         rest.set(Math.max(0, restBytes() + moreBytes - FREE_BYTES));
+        share.set(longBytes + rest.used());
     }
 
     @Override
@@ -174,5 +196,6 @@ final class SessionMemory implements AutoCloseable {
         release(_ -> true);
         assert longBytes == 0 && shortBytes == 0;
         rest.close();
+        share.set(0);
     }
 }

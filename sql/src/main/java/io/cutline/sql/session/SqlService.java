@@ -32,6 +32,7 @@ public final class SqlService implements Sessions {
             RecentQueries recent,
             Activity activity,
             ClusterActivity everywhere,
+            KeptByUsers kept,
             Caller caller) {
         Host seenBy(Caller other) {
             HeldAliases own = new HeldAliases(catalog);
@@ -51,6 +52,7 @@ public final class SqlService implements Sessions {
                     recent,
                     activity,
                     everywhere,
+                    kept,
                     other);
         }
     }
@@ -71,6 +73,7 @@ public final class SqlService implements Sessions {
                 new RecentQueries(clock, NodeSetting.KEEP_RECENT_QUERIES.time()),
                 activity,
                 new ClusterActivity(transport, catalog, activity),
+                new KeptByUsers(engine.pool().child(MemoryUse.QUERIES)),
                 Caller.UNRESTRICTED);
     }
 
@@ -114,6 +117,7 @@ public final class SqlService implements Sessions {
                 new RecentQueries(host.clock(), Duration.ZERO),
                 new Activity(host.scheduler()::nanoTime, host.clock()),
                 host.everywhere(),
+                host.kept(),
                 host.caller());
         return new QueryReplay(unnoted, host.recent().samples(), limit, isReady).run();
     }

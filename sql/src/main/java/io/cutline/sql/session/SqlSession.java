@@ -53,6 +53,7 @@ final class SqlSession implements Session {
     private boolean amongSeveral;
 
     private volatile Optional<SideBySide> together = Optional.empty();
+    private Optional<OneRequest> request = Optional.empty();
 
     SqlSession(SqlService.Host host, Settings settings, Accounts accounts, ViewStore viewStore) {
         this.viewStore = viewStore;
@@ -62,7 +63,11 @@ final class SqlSession implements Session {
         this.settings = settings;
         this.transaction = new Transaction(host, settings, viewStore, this::chargeSettings);
         this.queries = new Queries(host, settings, transaction);
-        this.memory = new SessionMemory(host.engine(), NodeSetting.SESSION_MEMORY.value(), queries::heldBytes);
+        this.memory = new SessionMemory(
+                host.engine(),
+                NodeSetting.SESSION_MEMORY.value(),
+                queries::heldBytes,
+                host.kept().shareOf(host.caller()));
     }
 
     @Override
@@ -262,6 +267,7 @@ final class SqlSession implements Session {
     private SqlSession sibling() {
         SqlSession sibling = new SqlSession(host, settings.copy(), accounts, viewStore);
         sibling.transaction.join(transaction);
+        request.ifPresent(sibling.queries::servePartOf);
         return sibling;
     }
 
@@ -442,6 +448,14 @@ final class SqlSession implements Session {
     }
 
     @Override
+    public RequestLimits asOneRequest(Duration spent) {
+        OneRequest whole = new OneRequest(host, settings, memory, spent);
+        request = Optional.of(whole);
+        queries.servePartOf(whole);
+        return whole;
+    }
+
+    @Override
     public Prepared recall(String name) {
         Prepared statement = named.get(name);
         if (statement == null) {
@@ -530,6 +544,7 @@ final class SqlSession implements Session {
     public void close() {
         together.ifPresent(SideBySide::close);
         queries.closeAll();
+        request.ifPresent(OneRequest::close);
         memory.close();
         transaction.end(false);
     }

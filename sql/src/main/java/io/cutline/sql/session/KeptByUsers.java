@@ -1,0 +1,63 @@
+package io.cutline.sql.session;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Limit;
+import io.cutline.core.memory.ChildPool;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Adds up what each user's sessions keep outside the engine: statements, parameters, settings and the answers of searches. A user whose
+ * role limits {@code query_memory} may keep that much in all, or a quarter of the node's memory for queries if that is more. Thread-safe.
+ */
+final class KeptByUsers {
+    private static final int SHARE = 4;
+
+    /** A session may always keep this much, so that its user can still connect and ask. */
+    private static final long FREE_BYTES = 4 << 10;
+
+    private final Map<String, Long> bytesByUser = new ConcurrentHashMap<>();
+    private final ChildPool queries;
+
+    KeptByUsers(ChildPool queries) {
+        this.queries = queries;
+    }
+
+    Share shareOf(Caller caller) {
+        return new Share(caller);
+    }
+
+    /** One session's part, for its thread. */
+    final class Share {
+        private final Caller caller;
+        private long ownBytes;
+
+        private Share(Caller caller) {
+            this.caller = caller;
+        }
+
+        /** Throws unless the session may keep so much in all. */
+        void require(long bytes) {
+            caller.limit(Limit.Resource.QUERY_MEMORY).ifPresent(limit -> {
+                long most = Math.max(limit.value(), queries.limitBytes() / SHARE);
+                if (bytes > FREE_BYTES && bytesByUser.getOrDefault(caller.name(), 0L) - ownBytes + bytes > most) {
+                    throw ErrorCode.OUT_OF_MEMORY.error(
+                            "the prepared statements, parameters, settings and answers of user [",
+                            caller.name(),
+                            "] would take over ",
+                            most,
+                            " bytes, which is the most under ",
+                            limit.describe());
+                }
+            });
+        }
+
+        void set(long bytes) {
+            if (bytes != ownBytes) {
+                bytesByUser.merge(caller.name(), bytes - ownBytes, (all, more) -> all + more == 0 ? null : all + more);
+                ownBytes = bytes;
+            }
+        }
+    }
+}
