@@ -3,11 +3,16 @@ package io.cutline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
 import io.cutline.tools.util.Threads;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -136,8 +141,128 @@ class ImportTest {
         copy.put("/counted", "{}").require();
         copy.put("/counted/_doc/stray", "{}").require();
         Program run = Program.run(Map.of(), command("counted"));
-        assertThat(run.output()).contains("OpenSearch has 1 documents, and counted has 2");
+        assertThat(run.output()).contains("OpenSearch has 1 documents, and counted has 2", "stray is only in the copy");
         assertThat(run.exitCode()).isEqualTo(1);
+        assertThat(copy.get("/counted/_doc/stray").status()).isEqualTo(200);
+        assertThat(copy.get("/counted/_settings").body()).contains("gc_deletes");
+    }
+
+    @Test
+    void aShrunkIndexIsCopiedWholeThroughTheNodeThatIsUp() throws IOException {
+        source.put("/wide", "{\"settings\": {\"number_of_shards\": 6, \"number_of_replicas\": 0}}")
+                .require();
+        fill("wide", 100);
+        source.put("/wide/_settings", "{\"index.blocks.write\": true}").require();
+        source.post("/wide/_shrink/shrunk", "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 0}}")
+                .require();
+
+        // The first page is too small for the documents of one number, and every few pages are checked.
+        String[] command = command("shrunk", "--page-size=4");
+        command[4] = "--http=127.0.0.1:" + closedPort() + "," + address;
+        Program.run(Map.of("CUTLINE_TOOL_OPTS", "-Dcutline.import.uncheckedBytes=1000"), command)
+                .require();
+
+        assertThat(copy.get("/shrunk/_count").require().path("count").asInt()).isEqualTo(100);
+    }
+
+    private static int closedPort() throws IOException {
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+
+    @Test
+    void whatAQueryDeletesWhileItsPageIsUnderWayStaysDeleted() throws IOException {
+        fill("erased", 20);
+        Program.run(Map.of(), command("erased", "--prepare")).require();
+        AtomicBoolean isFirstPage = new AtomicBoolean(true);
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.createContext("/", exchange -> {
+            try (exchange) {
+                String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                RestClient.Response answer = source.send(
+                        exchange.getRequestMethod(), exchange.getRequestURI().toString(), body);
+                if (body.contains("range") && isFirstPage.getAndSet(false)) {
+                    // This OpenSearch lacks the module that deletes by a query.
+                    List.of(1, 2, 3)
+                            .forEach(id -> source.delete("/erased/_doc/" + id).require());
+                    copy.post("/erased/_delete_by_query", "{\"query\": {\"ids\": {\"values\": [\"1\", \"2\", \"3\"]}}}")
+                            .require();
+                    List.of(source, copy)
+                            .forEach(side ->
+                                    side.put("/erased/_doc/2", "{\"v\": 100}").require());
+                }
+                exchange.sendResponseHeaders(answer.status(), 0);
+                exchange.getResponseBody().write(answer.body().getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        proxy.start();
+        try {
+            String[] command = command("erased", "--parallel=1");
+            command[2] = "http://127.0.0.1:" + proxy.getAddress().getPort();
+            Program.run(Map.of(), command).require();
+        } finally {
+            proxy.stop(0);
+        }
+        assertThat(IntStream.range(0, 5)
+                        .map(id -> copy.get("/erased/_doc/" + id).status()))
+                .containsExactly(200, 404, 200, 404, 200);
+    }
+
+    @Test
+    void aDocumentThatChangedUnderTheSameVersionIsNamed() throws IOException {
+        String path = "/equal/_doc/1?version=5&version_type=external_gte";
+        source.put(path, "{\"v\": 1}").require();
+        Program.run(Map.of(), command("equal", "--external-versions")).require();
+        source.put(path, "{\"v\": 2}").require();
+
+        Program run = Program.run(Map.of(), command("equal", "--external-versions"));
+
+        assertThat(run.output()).contains("1 has other values");
+        assertThat(run.exitCode()).isEqualTo(1);
+    }
+
+    @Test
+    void aSourceComesAsItWasWrittenOrIsNamed() throws IOException {
+        source.put("/spelled", """
+                {"mappings": {"properties": {"at": {"type": "date_nanos"}, "name": {"type": "text", "fields": {
+                  "a": {"type": "text"}, "b": {"type": "text"}, "c": {"type": "text"}, "d": {"type": "text"},
+                  "keyword": {"type": "keyword"}}}}}}""").require();
+        String pretty = "{\r\n  \"name\": \"Ada\"\n}";
+        source.put("/spelled/_doc/pretty", pretty).require();
+        source.put("/spelled/_doc/remark", "{/* why */ \"name\": \"Bo\"}").require();
+        source.put("/spelled/_doc/fine", "{\"at\": \"2024-01-01T00:00:00.000000001Z\"}")
+                .require();
+
+        Program run = Program.run(Map.of(), command("spelled"));
+
+        assertThat(run.output()).contains("rejected remark", "rejected fine", "--round 'at'");
+        assertThat(run.exitCode()).isEqualTo(1);
+        assertThat(copy.get("/spelled/_doc/pretty").body()).contains(pretty);
+        assertThat(copy.post("/spelled/_count", "{\"query\": {\"term\": {\"name.keyword\": \"Ada\"}}}")
+                        .require()
+                        .path("count")
+                        .asInt())
+                .isEqualTo(1);
+        assertThat(Program.run(Map.of(), command("spelled", "--round=at")).output())
+                .contains("1 documents copied");
+    }
+
+    @Test
+    void aKeywordThatAnImportHadNoRoomForIsNotTakenForMissing() {
+        copy.put("/crowded", """
+                {"mappings": {"dynamic": true, "properties": {"name": {"type": "text", "fields": {
+                  "a": {"type": "text"}, "b": {"type": "text"}, "c": {"type": "text"}, "d": {"type": "text"}}}}}}""").require();
+        assertThat(copy.post("/crowded/_count", "{\"query\": {\"term\": {\"name.keyword\": \"Ada\"}}}")
+                        .status())
+                .isEqualTo(400);
+    }
+
+    private void fill(String index, int count) {
+        source.bulk(IntStream.range(0, count)
+                        .mapToObj(id -> action(index, id, 100, false, false))
+                        .collect(Collectors.joining()))
+                .require();
     }
 
     @ParameterizedTest(name = "external versions: {0}")
@@ -210,7 +335,8 @@ class ImportTest {
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
-        while (!Files.exists(progress)) {
+        while (!Files.exists(progress)
+                || Json.parse(Files.readString(progress)).path("read").asLong() == 0) {
             assertThat(process.waitFor(Duration.ofMillis(10)))
                     .as("the import has ended")
                     .isFalse();

@@ -18,9 +18,6 @@ import java.util.stream.Stream;
 
 /** What an index may be called, and how large it may be. */
 public final class IndexRules {
-    /** Each stores its field's value once more. */
-    private static final int MAX_SUB_FIELDS = 4;
-
     private static final int MAX_NAME_BYTES = 255;
     /** Each shard costs heap, file handles and memory maps, even when empty. */
     private static final int MAX_SHARDS_PER_NODE = 3000;
@@ -54,9 +51,10 @@ public final class IndexRules {
     public static void checkFields(Mapping mapping) {
         Map<String, Integer> subFields = new HashMap<>();
         for (Mapping.Field field : mapping.fields()) {
-            if (field.has(FieldOption.SUB_FIELD) && subFields.merge(field.path(), 1, Integer::sum) > MAX_SUB_FIELDS) {
+            if (field.has(FieldOption.SUB_FIELD)
+                    && subFields.merge(field.path(), 1, Integer::sum) > Mapping.MAX_SUB_FIELDS) {
                 throw ErrorCode.BAD_REQUEST.error(
-                        "field [", field.path(), "] may have ", MAX_SUB_FIELDS, " sub-fields");
+                        "field [", field.path(), "] may have ", Mapping.MAX_SUB_FIELDS, " sub-fields");
             }
         }
         if (Math.max(mapping.fields().size(), mapping.dynamic().size()) > Mapping.MAX_FIELDS) {

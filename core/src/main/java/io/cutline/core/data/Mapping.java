@@ -49,6 +49,9 @@ public record Mapping(
     /** For the index as a whole, however many requests added them. */
     public static final int MAX_FIELDS = 1000;
 
+    /** Each stores its field's value once more. */
+    public static final int MAX_SUB_FIELDS = 4;
+
     public static final int MAX_NAME_LENGTH = 255;
 
     /** What becomes of a field that is not mapped. */
@@ -258,12 +261,18 @@ public record Mapping(
                 && (mayBeLeftOut(path) || !Stream.concat(Stream.of(path), below).allMatch(this::wasAlwaysDynamicAt));
     }
 
-    /** No document names a sub-field, so nothing shows that an import left one out. It never leaves out the usual {@code keyword}. */
+    /**
+     * No document names a sub-field, so nothing shows that an import left one out. It can have left out the usual {@code keyword}
+     * only from a field that has no room for more.
+     */
     private boolean mayBeLeftOut(String path) {
         return fields.stream()
-                .anyMatch(field -> field.type() != FieldType.NESTED
-                        && path.startsWith(field.name() + ".")
-                        && !path.equals(field.name() + ".keyword"));
+                .filter(field -> field.type() != FieldType.NESTED && path.startsWith(field.name() + "."))
+                .anyMatch(field -> !path.equals(field.name() + ".keyword")
+                        || fields.stream()
+                                        .filter(each -> each.path().equals(field.name()))
+                                        .count()
+                                > MAX_SUB_FIELDS);
     }
 
     /** This mapping with the fields that it lacks. Refuses a change of a field, and a name used for both a value and an object. */

@@ -2,6 +2,7 @@ package io.cutline.tools.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -21,6 +22,9 @@ public final class Json {
     public static final ObjectReader EXACT = MAPPER.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
+    /** For sources from OpenSearch, which keeps comments. The cluster will reject such a document. */
+    public static final ObjectReader WITH_COMMENTS = EXACT.with(JsonReadFeature.ALLOW_JAVA_COMMENTS);
+
     private Json() {}
 
     /** Numbers with a fraction or an exponent become doubles. */
@@ -33,7 +37,7 @@ public final class Json {
         return parse(EXACT, text);
     }
 
-    private static JsonNode parse(ObjectReader reader, String text) {
+    public static JsonNode parse(ObjectReader reader, String text) {
         try {
             return reader.readTree(text);
         } catch (IOException e) {

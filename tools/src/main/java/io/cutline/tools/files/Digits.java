@@ -9,6 +9,8 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,17 +24,17 @@ final class Digits {
 
     private final Map<String, ObjectNode> fields;
     private final boolean isDynamic;
-    private final FileOptions options;
+    private final Predicate<String> mayRound;
     private final Map<String, String> firstLosses = new LinkedHashMap<>();
 
     /**
      * @param fields definitions by dotted name
      * @param isDynamic whether other fields may get a type by their first values
      */
-    Digits(Map<String, ObjectNode> fields, boolean isDynamic, FileOptions options) {
+    Digits(Map<String, ObjectNode> fields, boolean isDynamic, Predicate<String> mayRound) {
         this.fields = fields;
         this.isDynamic = isDynamic;
-        this.options = options;
+        this.mayRound = mayRound;
     }
 
     static boolean isFinerThanMilliseconds(String time) {
@@ -49,7 +51,7 @@ final class Digits {
 
     void see(Row.Document row) {
         Leaves.forEach(row.source(), (name, token, text) -> {
-            if (firstLosses.containsKey(name) || options.mayRound(name)) {
+            if (firstLosses.containsKey(name) || mayRound.test(name)) {
                 return;
             }
             JsonNode field = fields.containsKey(name) ? fields.get(name) : MissingNode.getInstance();
@@ -69,6 +71,10 @@ final class Digits {
             return "double";
         }
         return isDynamic && DateSpelling.isIso(text) ? "date" : "";
+    }
+
+    Set<String> fieldsThatLose() {
+        return firstLosses.keySet();
     }
 
     void requireAllKept() throws Ambiguity {

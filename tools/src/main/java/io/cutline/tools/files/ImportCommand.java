@@ -2,7 +2,6 @@ package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
-import io.cutline.tools.client.Node;
 import io.cutline.tools.client.Router;
 import io.cutline.tools.files.ImportProgress.Range;
 import io.cutline.tools.util.ProgressBar;
@@ -10,11 +9,9 @@ import io.cutline.tools.util.Threads;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -22,7 +19,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -34,13 +30,15 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description = {
             "Copies an index from a running OpenSearch, while writers write to both. See docs/migrating.md.",
-            "If it stops, run it again. Exits with 1 if any document was rejected, or the counts differ."
+            "If it stops, run it again. Exits with 1 if any document was rejected, or differs."
         })
 public final class ImportCommand implements Callable<Integer> {
     /** Deletes are remembered this long while an import is unfinished. */
     private static final String UNTIL_IT_ENDS = "3650d";
 
-    private static final Duration WRITES_UNDER_WAY = Duration.ofSeconds(5);
+    /** About half a million documents, which are in memory while they are checked. */
+    private static final long MOST_UNCHECKED_BYTES = Long.getLong("cutline.import.uncheckedBytes", 32 << 20);
+
     private static final int MOST_PAGE_SIZE = 10_000;
 
     @Parameters(
@@ -83,6 +81,14 @@ public final class ImportCommand implements Callable<Integer> {
             showDefaultValue = Visibility.NEVER)
     List<String> arrays = List.of();
 
+    @Option(
+            names = "--round",
+            split = ",",
+            paramLabel = "FIELD",
+            description = "Lets the columns of these date_nanos fields drop nanoseconds. _source keeps them.",
+            showDefaultValue = Visibility.NEVER)
+    List<String> rounded = List.of();
+
     @Option(names = "--shards", paramLabel = "N", description = "For a new index, if not as many as in OpenSearch.")
     Integer shards;
 
@@ -99,7 +105,7 @@ public final class ImportCommand implements Callable<Integer> {
     Path authority;
 
     private OpenSearchIndex source;
-    private RemoteIndex copy;
+    private Gateways copy;
 
     @Override
     public Integer call() throws IOException {
@@ -107,84 +113,130 @@ public final class ImportCommand implements Callable<Integer> {
             throw new IllegalStateException(
                     "--parallel must be at least 1, and --page-size from 1 to " + MOST_PAGE_SIZE);
         }
-        List<Node> nodes = http.stream()
-                .map(address -> new Node(address, 0, null, address, null))
-                .toList();
         source = new OpenSearchIndex(url, name, System.getenv("OPENSEARCH_LOGIN"), authority);
-        copy = new RemoteIndex(nodes.getFirst().rest(), Objects.requireNonNullElse(copyName, name));
-        if (copy.describe().isEmpty()) {
+        copy = Gateways.ofOneCluster(http, Objects.requireNonNullElse(copyName, name));
+        if (copy.throughAny(RemoteIndex::describe).isEmpty()) {
             create();
         }
         // Before anything is read: from now on a delete stops whatever older state of its document is on the way.
-        copy.putSettings(Map.of("gc_deletes", UNTIL_IT_ENDS));
+        keepDeletes(copy, UNTIL_IT_ENDS);
         if (prepareOnly) {
             System.out.println("Let your writers write to OpenSearch and then to " + copy.name()
                     + ". Then run this again, without --prepare.");
             return 0;
         }
-        ImportProgress progress = begin();
-        try (Router router = new Router(nodes)) {
-            copyAll(progress, router);
+        RemoteIndex.Description description =
+                copy.throughAny(RemoteIndex::describe).orElseThrow();
+        Path file = progressFile != null ? progressFile : Path.of(copy.name() + ".import.json");
+        var unchecked = new SentPages(file.resolveSibling(file.getFileName() + ".sent"));
+        ImportProgress progress = begin(file, description, unchecked);
+        try (Router router = new Router(copy.nodes())) {
+            var check = new ImportCheck(source, () -> copy.upFirst(router), pageSize, parallel, externalVersions);
+            copyAll(
+                    progress,
+                    unchecked,
+                    new PageWriter(() -> importer(router), check, unchecked, description.mappings(), rounded),
+                    check);
+            boolean agree = haveTheSameIds(router, check, description, progress.state())
+                    && progress.state().differing() == 0;
+            if (agree) {
+                keepDeletes(copy.upFirst(router), null);
+            } else {
+                System.err.println(
+                        "The copy differs from its source. Write or delete those documents on both sides, and run this again. "
+                                + "Until then " + copy.name() + " keeps its gc_deletes of " + UNTIL_IT_ENDS);
+            }
+            progress.delete();
+            return agree && progress.state().rejected() == 0 ? 0 : 1;
         }
-        copy.putSettings(Collections.singletonMap("gc_deletes", null));
-        copy.refresh();
-        boolean agree = countsAgree();
-        progress.delete();
-        return agree && progress.state().rejected() == 0 ? 0 : 1;
     }
 
-    /** Writes that are under way are in one index and not yet in the other, so only a source at rest can show a difference. */
-    private boolean countsAgree() {
+    private Importer importer(Router router) {
+        return new Importer(
+                router,
+                copy.name(),
+                externalVersions ? Importer.OnClash.REPLACE_OLDER : Importer.OnClash.SKIP,
+                bad -> System.err.println("rejected " + bad.reason()));
+    }
+
+    private static void keepDeletes(Gateways nodes, String time) {
+        nodes.throughAny(index -> {
+            index.putSettings(Collections.singletonMap("gc_deletes", time));
+            return index;
+        });
+    }
+
+    /** But for those that were rejected. Each of the source's was sent, so equal counts at rest show that the copy has no others. */
+    private boolean haveTheSameIds(
+            Router router, ImportCheck check, RemoteIndex.Description description, ImportProgress.State state) {
+        copy.upFirst(router).throughAny(RemoteIndex::refresh);
         List<Long> before = source.position();
         long there = source.count();
-        long here = copy.count();
+        long here = copy.upFirst(router).throughAny(RemoteIndex::count);
+        long strays = 0;
+        if (here != there
+                || state.rejected() + state.differing() > 0
+                || !source.position().equals(before)) {
+            strays = check.nameStrays(
+                    description.settings().path("number_of_shards").asInt());
+        }
         if (here != there) {
-            LockSupport.parkNanos(WRITES_UNDER_WAY.toNanos());
-            here = copy.count();
+            LockSupport.parkNanos(ImportCheck.WRITES_UNDER_WAY.toNanos());
+            here = copy.upFirst(router).throughAny(RemoteIndex::count);
         }
         System.out.printf("OpenSearch has %,d documents, and %s has %,d%n", there, copy.name(), here);
         if (here != there && !source.position().equals(before)) {
             System.out.println("They are being written to. Compare them again while the writers pause.");
-            return true;
+            return strays == 0;
         }
-        return here == there;
+        return strays == 0 && here <= there && here + state.rejected() >= there;
     }
 
     private void create() {
         List<String> notes = new ArrayList<>();
-        var mapping = new ImportedMapping(source, arrays, copy::wouldTake, notes::add);
+        var mapping = new ImportedMapping(
+                source, arrays, part -> copy.throughAny(index -> index.wouldTake(part)), notes::add);
         source.refresh();
         System.out.println("Looking for arrays in " + name);
         long total = source.count();
         var bar = new ProgressBar(total);
         AtomicLong read = new AtomicLong();
         List<Range> ranges = ranges();
-        readAll(ranges, 0, ranges.size() - source.shards(), (page, _) -> {
-            page.forEach(document -> mapping.observe(document.source()));
-            bar.show(Math.min(total, read.addAndGet(page.size())));
+        read(ranges, positions(0, ranges.size() - source.shards()), (page, _) -> {
+            page.documents().forEach(document -> mapping.observe(document.source()));
+            bar.show(Math.min(total, read.addAndGet(page.documents().size())));
+            return true;
         });
         ObjectNode definition = Json.MAPPER.createObjectNode().set("mappings", mapping.build());
         definition
                 .putObject("settings")
                 .put("number_of_shards", Objects.requireNonNullElseGet(shards, source::shards))
                 .put("gc_deletes", UNTIL_IT_ENDS);
-        copy.createCopy(definition);
+        copy.throughAny(index -> {
+            if (index.describe().isEmpty()) {
+                index.createCopy(definition);
+            }
+            return index;
+        });
         System.out.println("Created " + copy.name());
         notes.forEach(note -> System.out.println("  " + note));
     }
 
-    private ImportProgress begin() {
-        Path file = progressFile != null ? progressFile : Path.of(copy.name() + ".import.json");
+    private ImportProgress begin(Path file, RemoteIndex.Description description, SentPages unchecked)
+            throws IOException {
         String between = "%s %s %s"
                 .formatted(
                         source.settings().path("uuid").asText(),
-                        copy.describe().orElseThrow().settings().path("uuid").asText(),
+                        description.settings().path("uuid").asText(),
                         externalVersions ? "replace" : "create");
         source.refresh();
         var found = ImportProgress.find(file, between);
         System.out.println(found.map(state -> "Going on after %,d documents".formatted(state.read()))
                 .orElse("Copying " + name));
-        return new ImportProgress(file, found.orElseGet(() -> new ImportProgress.State(between, ranges(), 0, 0)));
+        if (found.isEmpty()) {
+            unchecked.clear();
+        }
+        return new ImportProgress(file, found.orElseGet(() -> new ImportProgress.State(between, ranges(), 0, 0, 0)));
     }
 
     /** Enough ranges to keep all threads busy. Last comes one for each shard, of whatever is written from now on. */
@@ -203,56 +255,66 @@ public final class ImportCommand implements Callable<Integer> {
         return ranges;
     }
 
-    private void copyAll(ImportProgress progress, Router router) {
+    private void copyAll(ImportProgress progress, SentPages unchecked, PageWriter writer, ImportCheck check)
+            throws IOException {
         long total = source.count();
         var bar = new ProgressBar(total);
-        AtomicLong copied = new AtomicLong();
-        AtomicLong passedOver = new AtomicLong();
-        ObjIntConsumer<List<Row.Document>> save = (page, range) -> {
-            var importer = new Importer(
-                    router,
-                    copy.name(),
-                    externalVersions ? Importer.OnClash.REPLACE_OLDER : Importer.OnClash.SKIP,
-                    bad -> System.err.println("rejected " + bad.reason()));
-            Importer.Tally tally = importer.send(page);
-            copied.addAndGet(tally.saved());
-            passedOver.addAndGet(tally.present());
-            progress.advance(range, page.getLast().line(), page.size(), tally.rejected());
+        PageTaker save = (page, range) -> {
+            long rejected = writer.write(page);
+            progress.advance(
+                    range, page.documents().getLast().line(), page.documents().size(), rejected);
             bar.show(Math.min(total, progress.state().read()));
+            return unchecked.bytes() < MOST_UNCHECKED_BYTES;
         };
-        List<Range> ranges = progress.state().ranges();
-        int firstOpen = ranges.size() - source.shards();
-        readAll(ranges, 0, firstOpen, save);
-        // A document that changed before its range was read has moved to the end of its shard.
-        source.refresh();
-        readAll(ranges, firstOpen, ranges.size(), save);
+        int count = progress.state().ranges().size();
+        int firstOpen = count - source.shards();
+        for (Queue<Integer> waiting : List.of(positions(0, firstOpen), positions(firstOpen, count))) {
+            while (!waiting.isEmpty()) {
+                // A document that changed before its range was read has moved to the end of its shard.
+                source.refresh();
+                read(progress.state().ranges(), waiting, save);
+                progress.addDifferences(check.settle(unchecked.read()));
+                unchecked.clear();
+            }
+        }
         bar.show(total);
         System.out.printf(
                 "%s: %,d documents copied, %,d already there or deleted, %,d rejected%n",
-                copy.name(), copied.get(), passedOver.get(), progress.state().rejected());
+                copy.name(),
+                writer.copied(),
+                writer.passedOver(),
+                progress.state().rejected());
     }
 
-    /** Gives each page, which is never empty, with its range's position. One range's pages come in order. */
-    private void readAll(List<Range> ranges, int from, int to, ObjIntConsumer<List<Row.Document>> pages) {
-        Queue<Integer> waiting =
-                new ConcurrentLinkedQueue<>(IntStream.range(from, to).boxed().toList());
-        AtomicBoolean failed = new AtomicBoolean();
+    private static Queue<Integer> positions(int from, int to) {
+        return new ConcurrentLinkedQueue<>(IntStream.range(from, to).boxed().toList());
+    }
+
+    private interface PageTaker {
+        /** False if it wants no more for now. */
+        boolean take(OpenSearchIndex.Page page, int positionOfRange);
+    }
+
+    /** Gives each page that is not empty. One range's pages come in order. A range that was not read to its end is left waiting. */
+    private void read(List<Range> ranges, Queue<Integer> waiting, PageTaker taker) {
+        AtomicBoolean stop = new AtomicBoolean();
         Threads.runAll(Collections.nCopies(parallel, () -> {
             try {
                 for (Integer next = waiting.poll(); next != null; next = waiting.poll()) {
-                    Range range = ranges.get(next);
-                    for (long after = range.after(); after < range.through() && !failed.get(); ) {
-                        List<Row.Document> page = source.page(range.shard(), after, range.through(), pageSize);
-                        if (!page.isEmpty()) {
-                            pages.accept(page, next);
+                    int position = next;
+                    source.read(ranges.get(position), pageSize, page -> {
+                        if (!page.documents().isEmpty() && !taker.take(page, position)) {
+                            stop.set(true);
                         }
-                        after = page.size() < pageSize
-                                ? range.through()
-                                : page.getLast().line();
+                        return !stop.get();
+                    });
+                    if (stop.get()) {
+                        waiting.add(position);
+                        return;
                     }
                 }
             } catch (RuntimeException e) {
-                failed.set(true);
+                stop.set(true);
                 throw e;
             }
         }));

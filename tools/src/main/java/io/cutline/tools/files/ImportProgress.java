@@ -19,14 +19,14 @@ final class ImportProgress {
     record Range(int shard, long after, long through) {}
 
     /** @param between names the two indices by their uuids, and how documents are written */
-    record State(String between, List<Range> ranges, long read, long rejected) {}
+    record State(String between, List<Range> ranges, long read, long rejected, long differing) {}
 
     private final Path file;
     private State state;
 
     ImportProgress(Path file, State state) {
         this.file = file;
-        this.state = state;
+        save(state);
     }
 
     /** Empty if the file is missing, damaged, or of another import. */
@@ -48,7 +48,15 @@ final class ImportProgress {
         List<Range> ranges = new ArrayList<>(state.ranges());
         Range old = ranges.get(position);
         ranges.set(position, new Range(old.shard(), through, old.through()));
-        state = new State(state.between(), ranges, state.read() + read, state.rejected() + rejected);
+        save(new State(state.between(), ranges, state.read() + read, state.rejected() + rejected, state.differing()));
+    }
+
+    synchronized void addDifferences(long count) {
+        save(new State(state.between(), state.ranges(), state.read(), state.rejected(), state.differing() + count));
+    }
+
+    private void save(State next) {
+        state = next;
         try {
             Files.writeString(draft(), Json.write(state));
             Files.move(draft(), file, StandardCopyOption.ATOMIC_MOVE);

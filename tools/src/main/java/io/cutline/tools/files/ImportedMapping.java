@@ -20,6 +20,8 @@ import java.util.function.Predicate;
  * of what that supports.
  */
 final class ImportedMapping {
+    private static final String USUAL_SUB_FIELD = "keyword";
+
     private final JsonNode original;
     private final boolean ignoresMalformed;
     private final Predicate<JsonNode> accepted;
@@ -64,7 +66,7 @@ final class ImportedMapping {
 
     /** Notes where a document has arrays, which OpenSearch's mappings do not say. Any thread may call it. */
     void observe(String source) {
-        try (JsonParser json = Json.MAPPER.createParser(source)) {
+        try (JsonParser json = Json.WITH_COMMENTS.createParser(source)) {
             json.nextToken();
             observeMembers(json, "");
         } catch (IOException e) {
@@ -141,9 +143,17 @@ final class ImportedMapping {
         if (field == null) {
             return Json.MAPPER.createObjectNode().put("enabled", false);
         }
-        definition.path("fields").forEachEntry((name, sub) -> {
+        // A search takes this one for missing if it is not mapped, so it comes before any that may be too many.
+        ObjectNode subFields = Json.MAPPER.createObjectNode();
+        definition.path("fields").optional(USUAL_SUB_FIELD).ifPresent(sub -> subFields.set(USUAL_SUB_FIELD, sub));
+        definition.path("fields").forEachEntry(subFields::set);
+        subFields.forEachEntry((name, sub) -> {
             ObjectNode kept = field(path + "." + name, sub);
-            if (kept != null) {
+            if (kept == null && name.equals(USUAL_SUB_FIELD)) {
+                throw new IllegalStateException(
+                        "%s.%s can have no column, and searches of it would find nothing; create the index yourself first"
+                                .formatted(path, name));
+            } else if (kept != null) {
                 field.withObjectProperty("fields").set(name, kept);
                 if (!acceptsField(field)) {
                     field.withObjectProperty("fields").remove(name);

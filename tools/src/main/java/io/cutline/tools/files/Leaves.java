@@ -16,7 +16,7 @@ final class Leaves {
     private Leaves() {}
 
     static void forEach(String source, Visitor visitor) {
-        try (JsonParser json = Json.MAPPER.createParser(source)) {
+        try (JsonParser json = Json.WITH_COMMENTS.createParser(source)) {
             json.nextToken();
             visitMembers(json, "", visitor);
         } catch (IOException e) {

@@ -173,8 +173,8 @@ public final class LoadCommand implements Callable<Integer> {
         Map<String, ObjectNode> fields = RemoteIndex.fieldsOf(mappings);
         fields.putAll(RemoteIndex.fieldsOf(RemoteIndex.mapping(added)));
         boolean isDynamic = mappings.findValues("dynamic").stream().anyMatch(JsonNode::asBoolean);
-        return reading(
-                () -> Rehearsal.of(data, ids, replace && idField != null, new Digits(fields, isDynamic, options)));
+        return reading(() ->
+                Rehearsal.of(data, ids, replace && idField != null, new Digits(fields, isDynamic, options::mayRound)));
     }
 
     private void requireFirstEdition(List<EarlierEdition> suspects, DataFile data, Ids ids) throws IOException {

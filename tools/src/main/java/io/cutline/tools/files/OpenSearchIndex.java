@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.Login;
+import io.cutline.tools.files.ImportProgress.Range;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -15,12 +16,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -123,13 +128,68 @@ final class OpenSearchIndex {
         return Json.parse(last).at("/hits/hits/0/_seq_no").asLong(-1);
     }
 
-    /** A shard's first documents within a range of sequence numbers. Each has its number for its line. */
-    List<Row.Document> page(int shard, long after, long through, int size) {
-        String reply = search(shard, """
-                {"size":%d,"version":true,"seq_no_primary_term":true,"track_total_hits":false,"sort":"_seq_no",
-                 "query":{"range":{"_seq_no":{"gt":%d,"lte":%d}}}}""".formatted(size, after, through));
+    /** All the documents of a range. Each has its sequence number for its line, which several share after a shrink. */
+    record Page(Range range, List<Row.Document> documents) {}
+
+    /**
+     * Divides a range into pages, and gives them in order while they are wanted. Only a search that had room to spare is
+     * believed: a full one may end among documents of one number, and OpenSearch's sorts can leave a hit out of it.
+     */
+    void read(Range range, int size, Predicate<Page> wantsMore) {
+        long width = Math.max(1, size - 1);
+        int room = size;
+        for (long after = range.after(); after < range.through(); ) {
+            var part =
+                    new Range(range.shard(), after, after < range.through() - width ? after + width : range.through());
+            List<Row.Document> found = first(part, room, true);
+            if (found.size() >= room) {
+                room = width == 1 ? 2 * room : room;
+                width = Math.max(1, found.getLast().line() - after - 1);
+            } else if (wantsMore.test(new Page(part, found))) {
+                after = part.through();
+                width = found.isEmpty() ? Long.MAX_VALUE : (long) (width * (3 * found.size() < room ? 2.0 : 1));
+            } else {
+                return;
+            }
+        }
+    }
+
+    /** The ids that are still in a page that had so many. The last page of a shard may have grown, and is then given in part. */
+    Set<String> idsLeftIn(Range page, int size) {
+        return first(page, size + 1, false).stream().map(Row.Document::id).collect(Collectors.toSet());
+    }
+
+    /** Those that it had at the last refresh, by id. */
+    Map<String, Row.Document> documents(List<String> ids, boolean withSources) {
+        String body = Json.write(Map.of(
+                "size",
+                ids.size(),
+                "version",
+                true,
+                "seq_no_primary_term",
+                true,
+                "_source",
+                withSources,
+                "query",
+                Map.of("ids", Map.of("values", ids))));
+        return hits(search(hasLaggingReplicas() ? "&preference=_primary" : "", body), withSources).stream()
+                .collect(Collectors.toMap(Row.Document::id, document -> document));
+    }
+
+    private List<Row.Document> first(Range range, int size, boolean withSources) {
+        String body = """
+                {"size":%d,"_source":%b,"version":true,"seq_no_primary_term":true,"track_total_hits":false,"sort":"_seq_no",
+                 "query":{"range":{"_seq_no":{"gt":%d,"lte":%d}}}}""".formatted(size, withSources, range.after(), range.through());
+        return hits(search(range.shard(), body), withSources);
+    }
+
+    static JsonNode tree(String source) {
+        return Json.parse(Json.WITH_COMMENTS, source);
+    }
+
+    private List<Row.Document> hits(String reply, boolean withSources) {
         List<Row.Document> page = new ArrayList<>();
-        try (JsonParser json = Json.MAPPER.createParser(reply)) {
+        try (JsonParser json = Json.WITH_COMMENTS.createParser(reply)) {
             while (json.nextToken() != null) {
                 if (json.hasToken(JsonToken.FIELD_NAME)
                         && json.currentName().equals("timed_out")
@@ -138,7 +198,7 @@ final class OpenSearchIndex {
                 }
                 if (json.hasToken(JsonToken.START_ARRAY) && "hits".equals(json.currentName())) {
                     while (json.nextToken() == JsonToken.START_OBJECT) {
-                        page.add(hit(json, reply));
+                        page.add(hit(json, reply, withSources));
                     }
                 }
             }
@@ -148,10 +208,10 @@ final class OpenSearchIndex {
         return page;
     }
 
-    /** The source is cut out of the reply, so that its numbers keep their digits. JSON has line breaks only between tokens. */
-    private static Row.Document hit(JsonParser json, String reply) throws IOException {
+    /** The source is cut out of the reply, so that it stays as it was written. */
+    private static Row.Document hit(JsonParser json, String reply, boolean withSource) throws IOException {
         String id = null;
-        String source = null;
+        String source = withSource ? null : "{}";
         long seqNo = -1;
         long version = -1;
         for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
@@ -171,14 +231,20 @@ final class OpenSearchIndex {
         if (id == null || source == null || seqNo < 0 || version < 0) {
             throw new IOException("a hit lacks its id, source, sequence number or version");
         }
-        return new Row.Document(seqNo, id, source.replace('\n', ' ').replace('\r', ' '), OptionalLong.of(version));
+        return new Row.Document(seqNo, id, source, OptionalLong.of(version));
     }
 
     /** A replica that copies segments may lag behind a refresh. Any other is as good as the primary. */
+    private boolean hasLaggingReplicas() {
+        return settings().at("/replication/type").asText().equalsIgnoreCase("segment");
+    }
+
     private String search(int shard, String body) {
-        boolean lags = settings().at("/replication/type").asText().equalsIgnoreCase("segment");
-        String preference = "_shards:" + shard + (lags ? "%7C_primary" : "");
-        return send(url + "/_search?allow_partial_search_results=false&preference=" + preference, body, PATIENCE);
+        return search("&preference=_shards:" + shard + (hasLaggingReplicas() ? "%7C_primary" : ""), body);
+    }
+
+    private String search(String options, String body) {
+        return send(url + "/_search?allow_partial_search_results=false" + options, body, PATIENCE);
     }
 
     /** @param body null for a GET */

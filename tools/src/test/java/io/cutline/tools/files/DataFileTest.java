@@ -401,7 +401,11 @@ class DataFileTest {
                 mapped.map(known -> new DataFile.Index(known, false)));
         Ids ids = new Ids.ByLine("");
         Map<String, String> types = file.propose().types();
-        Rehearsal.of(file, ids, false, new Digits(RemoteIndex.fieldsOf(RemoteIndex.mapping(types)), false, options));
+        Rehearsal.of(
+                file,
+                ids,
+                false,
+                new Digits(RemoteIndex.fieldsOf(RemoteIndex.mapping(types)), false, options::mayRound));
         var seen = new StringJoiner(" ").add(types.toString());
         try (Rows rows = file.open(ids)) {
             for (var row = rows.next(); row.isPresent(); row = rows.next()) {

@@ -1,6 +1,7 @@
 package io.cutline.harness.check.tools;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.cutline.tools.client.Json;
@@ -43,6 +44,9 @@ final class StandInSource implements AutoCloseable {
                 case "_refresh" -> "{}";
                 case "_count" -> "{\"count\": " + (documents - deleted) + "}";
                 case "_search" -> {
+                    if (Json.parse(request).at("/query/ids/values") instanceof ArrayNode ids) {
+                        yield hits(ids.valueStream().mapToLong(JsonNode::asLong).filter(n -> n >= deleted));
+                    }
                     String shard = exchange.getRequestURI().getQuery().replaceFirst(".*_shards:", "");
                     yield search(Integer.parseInt(shard), Json.parse(request));
                 }
@@ -62,10 +66,13 @@ final class StandInSource implements AutoCloseable {
         JsonNode range = request.at("/query/range/_seq_no");
         long after = range.path("gt").asLong(documents - SHARDS - 1);
         long through = Math.min(documents - 1, range.path("lte").asLong(documents));
-        return LongStream.rangeClosed(after + 1, through)
+        return hits(LongStream.rangeClosed(after + 1, through)
                 .filter(n -> n % SHARDS == shard)
-                .limit(request.required("size").asInt())
-                .mapToObj(n -> "{\"_id\":\"%d\",\"_seq_no\":%d,\"_version\":1,\"_source\":%s}"
+                .limit(request.required("size").asInt()));
+    }
+
+    private static String hits(LongStream numbers) {
+        return numbers.mapToObj(n -> "{\"_id\":\"%d\",\"_seq_no\":%d,\"_version\":1,\"_source\":%s}"
                         .formatted(n, n, Tools.source(n)))
                 .collect(Collectors.joining(",", "{\"hits\":{\"hits\":[", "]}}"));
     }

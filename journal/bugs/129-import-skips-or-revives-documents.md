@@ -1,0 +1,23 @@
+# `import` skipped documents of a shrunk index, and brought back deleted ones
+
+**Found by** models' independent tests of feeds and of outside formats, beside OpenSearch 3.9. Of 30,000 documents 185 were missing, and of 200 erased ones up to 174 were back, with exit code 0.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A shrunk index lost documents | Its sequence numbers repeat, and a page could end among them | A page is a range of numbers, believed only if the search had room to spare. That also covers a sort that leaves a hit out |
+| What `_delete_by_query` removed came back | It leaves no tombstone for a document that has yet to arrive | `SentPages` notes each page before it is written. `ImportCheck` reads its ids again, and deletes what is gone there and unchanged here |
+| A document that the copy already had could differ in silence, as after `external_gte` | Only counts were compared, and only at rest | Such documents are compared, and so are the ids. Each lasting difference is named |
+| Tombstones lapsed though the copy had failed | `gc_deletes` was reset before the comparison | It is reset once both sides agree |
+| A fifth sub-field called `keyword` matched nothing | Searches trust that name | It is mapped first. In a field that is full, a search of it gets 400 |
+| Line breaks became spaces, nanoseconds were dropped, and a comment stopped everything | | The first are kept, and the others reject their document by name |
+| The first node of `--http` had to be up | | `Gateways`, shared with `load` |
+
+**Tests.** `ImportTest`, with a real OpenSearch; `import_of_a_shrunk_index_skips_documents.py` and `import_brings_back_what_a_query_deleted.py`.
+
+**Not chosen.** To refuse `_delete_by_query` during an import would stop what the manual tells writers to do. To delete every id that the source lacks would destroy confirmed writes
+if an import were run after the writers had moved.
+
+**Cost.** OpenSearch gives each page's ids once more, and each source is parsed once more. Beside writers, or if the counts differ, every id of the copy is looked up too. None of that was timed.
+
+**Left.** A deleted document is visible until the next check, which comes after about half a million documents or at the end. Beside writers, a copy whose version is not below the source's is
+taken for the newer one. A document whose array of objects holds a nested field is rejected by name.

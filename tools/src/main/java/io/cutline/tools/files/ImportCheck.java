@@ -1,0 +1,249 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.util.Threads;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Compares a copy with its source while both may be written to. It deletes only what the import itself wrote, and names any other
+ * difference that lasts.
+ */
+final class ImportCheck {
+    static final Duration WRITES_UNDER_WAY = Duration.ofSeconds(5);
+    private static final int LOOKS = 3;
+    private static final int IDS_IN_A_QUERY = 100_000;
+    private static final int CONFLICT = 409;
+
+    private final OpenSearchIndex source;
+    private final Supplier<Gateways> copy;
+    private final int pageSize;
+    private final int parallel;
+    private final boolean versionsCompare;
+
+    /** What both sides have under one id. A version is -1 where nothing is known of it, and a tombstone has one. */
+    private record Difference(
+            String id, long versionThere, long seqNoThere, long versionHere, long seqNoHere, boolean isHere) {
+        @Override
+        public String toString() {
+            return id
+                    + (versionThere < 0
+                            ? " is only in the copy"
+                            : isHere ? " has other values in the copy" : " is deleted in the copy");
+        }
+    }
+
+    ImportCheck(OpenSearchIndex source, Supplier<Gateways> copy, int pageSize, int parallel, boolean versionsCompare) {
+        this.source = source;
+        this.copy = copy;
+        this.pageSize = pageSize;
+        this.parallel = parallel;
+        this.versionsCompare = versionsCompare;
+    }
+
+    /** The ids under which the copy has another document than these, or a tombstone. */
+    List<String> doubted(List<Row.Document> documents) {
+        Map<String, JsonNode> here =
+                lookUp(documents.stream().map(Row.Document::id).toList());
+        return documents.stream()
+                .filter(document ->
+                        here.get(document.id()).has("_version") && !isSame(document, here.get(document.id())))
+                .map(Row.Document::id)
+                .toList();
+    }
+
+    /** Gives the number of documents that differ. */
+    long settle(List<SentPages.Page> pages) {
+        source.refresh();
+        Map<String, List<SentPages.Sent>> moved = pages.stream()
+                .filter(page -> !page.sent().isEmpty())
+                .gather(Gatherers.mapConcurrent(parallel, this::movedOrDeleted))
+                .flatMap(List::stream)
+                .collect(Collectors.groupingBy(SentPages.Sent::id));
+        batches(moved.keySet()).forEach(ids -> takeBack(ids, moved));
+        return nameLasting(pages.stream()
+                .flatMap(page -> page.doubted().stream())
+                .distinct()
+                .toList());
+    }
+
+    private List<SentPages.Sent> movedOrDeleted(SentPages.Page page) {
+        Set<String> left = source.idsLeftIn(page.range(), page.sent().size());
+        return page.sent().stream().filter(sent -> !left.contains(sent.id())).toList();
+    }
+
+    /**
+     * A deletion by query leaves no tombstone for a document that has yet to arrive. The copy is read before the source, so that
+     * a document which was written again, there and then here, is either found there or has another sequence number.
+     */
+    private void takeBack(List<String> ids, Map<String, List<SentPages.Sent>> sent) {
+        Map<String, JsonNode> here = lookUp(ids);
+        here.values()
+                .removeIf(found -> !found.has("_source")
+                        || !sent.get(found.path("_id").asText())
+                                .contains(SentPages.Sent.of(
+                                        found.path("_id").asText(),
+                                        found.path("_version").asLong(),
+                                        found.get("_source"))));
+        if (here.isEmpty()) {
+            return;
+        }
+        source.refresh();
+        here.keySet()
+                .removeAll(source.documents(List.copyOf(here.keySet()), false).keySet());
+        batchesOf(here.values(), parallel)
+                .forEach(some -> Threads.runAll(some.stream()
+                        .<Runnable>map(found -> () -> delete(found))
+                        .toList()));
+    }
+
+    private void delete(JsonNode found) {
+        copy.get().throughAny(index -> {
+            RestClient.Response reply = index.rest()
+                    .delete("/%s/_doc/%s?if_seq_no=%s&if_primary_term=%s"
+                            .formatted(
+                                    RemoteIndex.escape(index.name()),
+                                    RemoteIndex.escape(found.path("_id").asText()),
+                                    found.required("_seq_no"),
+                                    found.required("_primary_term")));
+            return reply.status() == CONFLICT ? reply.json() : reply.require();
+        });
+    }
+
+    /** Names the documents that only the copy has, and gives their number. */
+    long nameStrays(int shards) {
+        long count = 0;
+        List<String> suspects = new ArrayList<>();
+        for (int shard = 0; shard < shards; shard++) {
+            JsonNode rows;
+            long after = -1;
+            do {
+                rows = idsAfter(shard, after);
+                source.refresh();
+                batches(rows.valueStream().map(row -> row.get(0).asText()).toList())
+                        .gather(Gatherers.mapConcurrent(parallel, this::missingThere))
+                        .forEach(suspects::addAll);
+                if (suspects.size() >= IDS_IN_A_QUERY) {
+                    count += nameLasting(suspects);
+                    suspects.clear();
+                }
+                after = rows.path(rows.size() - 1).path(1).asLong();
+            } while (rows.size() == IDS_IN_A_QUERY);
+        }
+        return count + nameLasting(suspects);
+    }
+
+    private JsonNode idsAfter(int shard, long seqNo) {
+        return copy.get().throughAny(index -> {
+            var table = new Table(index);
+            return table.rows(
+                    "SELECT _id, _seq_no FROM %s WHERE _shard = %d AND _seq_no > %d ORDER BY 2 LIMIT %d"
+                            .formatted(table.name(), shard, seqNo, IDS_IN_A_QUERY),
+                    List.of());
+        });
+    }
+
+    private List<String> missingThere(List<String> ids) {
+        Set<String> there = source.documents(ids, false).keySet();
+        return ids.stream().filter(id -> !there.contains(id)).toList();
+    }
+
+    /** A write that is under way is on one side only. So a document counts only if it differs again later, and no write has reached the copy. */
+    private long nameLasting(List<String> ids) {
+        long count = 0;
+        Map<String, Difference> before = differences(ids);
+        for (int look = 1; !before.isEmpty(); look++) {
+            List<Long> position = source.position();
+            LockSupport.parkNanos(WRITES_UNDER_WAY.toNanos());
+            boolean atRest = source.position().equals(position);
+            Map<String, Difference> open = new TreeMap<>();
+            for (Difference now : differences(before.keySet()).values()) {
+                Difference then = before.get(now.id());
+                if (now.seqNoHere() != then.seqNoHere() || (!atRest && mayBeNewerHere(now))) {
+                    continue;
+                }
+                if (look < LOOKS && !(atRest && now.equals(then))) {
+                    open.put(now.id(), now);
+                } else {
+                    System.err.println("differs: " + now);
+                    count++;
+                }
+            }
+            before = open;
+        }
+        return count;
+    }
+
+    /** A writer may have come here first. Without external versions, the copy counts a document's versions from 1. */
+    private boolean mayBeNewerHere(Difference difference) {
+        return difference.versionThere() >= 0
+                && difference.versionHere() >= difference.versionThere() + (versionsCompare ? 1 : 0);
+    }
+
+    private Map<String, Difference> differences(Collection<String> ids) {
+        Map<String, Difference> differences = new TreeMap<>();
+        batches(ids).forEach(some -> {
+            Map<String, Row.Document> there = source.documents(some, true);
+            lookUp(some).forEach((id, here) -> {
+                Optional<Row.Document> original = Optional.ofNullable(there.get(id));
+                if (!original.map(document -> isSame(document, here)).orElse(!here.has("_source"))) {
+                    differences.put(
+                            id,
+                            new Difference(
+                                    id,
+                                    original.map(document -> document.version().orElseThrow())
+                                            .orElse(-1L),
+                                    original.map(Row.Document::line).orElse(-1L),
+                                    here.path("_version").asLong(-1),
+                                    here.path("_seq_no").asLong(-1),
+                                    here.has("_source")));
+                }
+            });
+        });
+        return differences;
+    }
+
+    private static boolean isSame(Row.Document there, JsonNode here) {
+        return OpenSearchIndex.tree(there.source()).equals(here.get("_source"));
+    }
+
+    private Map<String, JsonNode> lookUp(List<String> ids) {
+        return copy.get().throughAny(index -> {
+            RestClient.Response reply = index.rest()
+                    .post("/" + RemoteIndex.escape(index.name()) + "/_mget", Json.write(Map.of("ids", ids)));
+            reply.require();
+            Map<String, JsonNode> found = new HashMap<>();
+            for (JsonNode document : Json.parseExactly(reply.body()).required("docs")) {
+                if (document.has("error")) {
+                    // One shard cannot answer just now.
+                    new RestClient.Response(HttpURLConnection.HTTP_UNAVAILABLE, document.toString()).require();
+                }
+                found.put(document.required("_id").asText(), document);
+            }
+            return found;
+        });
+    }
+
+    private <T> Stream<List<T>> batches(Collection<T> all) {
+        return batchesOf(all, pageSize);
+    }
+
+    private static <T> Stream<List<T>> batchesOf(Collection<T> all, int size) {
+        return all.stream().gather(Gatherers.windowFixed(size));
+    }
+}

@@ -1,0 +1,71 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** Writes the pages of an import, and leaves a note of each for the check that follows. Thread-safe. */
+final class PageWriter {
+    private final Supplier<Importer> importers;
+    private final ImportCheck check;
+    private final SentPages unchecked;
+
+    /** Only their columns keep fewer digits than OpenSearch's. */
+    private final Map<String, ObjectNode> fineTimes;
+
+    private final AtomicLong copied = new AtomicLong();
+    private final AtomicLong passedOver = new AtomicLong();
+
+    PageWriter(
+            Supplier<Importer> importers,
+            ImportCheck check,
+            SentPages unchecked,
+            JsonNode mappings,
+            List<String> rounded) {
+        this.importers = importers;
+        this.check = check;
+        this.unchecked = unchecked;
+        fineTimes = RemoteIndex.fieldsOf(mappings);
+        fineTimes.values().removeIf(field -> !field.path("type").asText().equals("date_nanos"));
+        rounded.forEach(fineTimes::remove);
+    }
+
+    /** Gives the number of documents that were rejected. */
+    long write(OpenSearchIndex.Page page) {
+        unchecked.add(new SentPages.Page(
+                page.range(), page.documents().stream().map(SentPages.Sent::of).toList(), List.of()));
+        List<Row.Document> fitting =
+                page.documents().stream().filter(this::keepsItsDigits).toList();
+        Importer.Tally tally = importers.get().send(fitting);
+        copied.addAndGet(tally.saved());
+        passedOver.addAndGet(tally.present());
+        if (tally.present() > 0) {
+            unchecked.add(new SentPages.Page(page.range(), List.of(), check.doubted(fitting)));
+        }
+        return tally.rejected() + page.documents().size() - fitting.size();
+    }
+
+    private boolean keepsItsDigits(Row.Document document) {
+        if (fineTimes.isEmpty()) {
+            return true;
+        }
+        var digits = new Digits(fineTimes, false, _ -> false);
+        digits.see(document);
+        digits.fieldsThatLose()
+                .forEach(field -> System.err.printf(
+                        "rejected %1$s: %2$s has nanoseconds, which its column would drop; give --round '%2$s'%n",
+                        document.id(), field));
+        return digits.fieldsThatLose().isEmpty();
+    }
+
+    long copied() {
+        return copied.get();
+    }
+
+    long passedOver() {
+        return passedOver.get();
+    }
+}
