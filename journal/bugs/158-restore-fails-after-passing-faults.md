@@ -12,6 +12,9 @@ The end of the doubt is logged, as a new generation of the group. A leader's own
 
 Three siblings were only read. A missing piece, as before a late mount, now gets the whole minute. Wrong bytes get ten seconds. One voter of three that cannot fetch, say for a full disk, is left out of a new group.
 
+**What failed.** The first script still said `BUG`. Snapshots now read their pieces back, which moved its first error to the restore's very first request, and that gave up after the SDK's three quick attempts.
+Each call to S3 now has six, over at least 7 s if it is asked to slow down (`S3ListingTest.aCallOutlastsARunOfErrors`).
+
 **Tests.** `SetbacksTest`, `ShardCopyTest.aFetchThatStops…` and `UnstartedGroupsTest.aRestoresGroup…`. Two cases of `ShardCopyTest` relied on a fetch that starts afresh, and now take a new folder for each step.
 
 **Cost.** Damage is reported ten seconds later. The generation needs wire level 8.

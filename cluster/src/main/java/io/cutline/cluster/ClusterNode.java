@@ -143,6 +143,7 @@ public final class ClusterNode implements AutoCloseable {
         metadata = new MetadataService(
                 detours, raft, scheduler, config.rebuildAfter(), config.writeLease(), new SecureRandom(), stored);
         knownIndices = new KnownIndices(catalog, scheduler);
+        metadata.askThrough(catalog);
         logins = new Logins(
                 detours.withoutPings(),
                 scheduler,

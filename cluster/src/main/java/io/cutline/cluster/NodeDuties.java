@@ -40,10 +40,6 @@ record NodeDuties(
         Histories histories,
         Seed.Source snapshots)
         implements ReplicaManager.Duties {
-    NodeDuties {
-        metadata.askThrough(client);
-    }
-
     @Override
     public Known now() {
         boolean joined = client.joined().isDone();

@@ -30,6 +30,7 @@ import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -43,6 +44,11 @@ final class S3Store implements BlobStore {
             Apache5HttpClient.builder().connectionTimeout(Duration.ofSeconds(5)).build());
 
     private static final Duration ATTEMPT_LIMIT = Duration.ofSeconds(60);
+    private static final int ATTEMPTS = 6;
+
+    /** S3 asks its clients to slow down for seconds at a time. The SDK's own pauses may add up to almost nothing, and these to at least 7 s. */
+    private static final BackoffStrategy WHEN_THROTTLED =
+            BackoffStrategy.exponentialDelayHalfJitter(Duration.ofSeconds(1), Duration.ofSeconds(4));
 
     private final S3Client client;
     private final String bucket;
@@ -70,8 +76,12 @@ final class S3Store implements BlobStore {
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
-                .overrideConfiguration(sdk ->
-                        sdk.defaultProfileFile(ProfileFile.aggregator().build()).apiCallAttemptTimeout(ATTEMPT_LIMIT));
+                .overrideConfiguration(
+                        sdk -> sdk.defaultProfileFile(ProfileFile.aggregator().build())
+                                .apiCallAttemptTimeout(ATTEMPT_LIMIT)
+                                .apiCallTimeout(ATTEMPT_LIMIT.multipliedBy(3))
+                                .retryStrategy(retries ->
+                                        retries.maxAttempts(ATTEMPTS).throttlingBackoffStrategy(WHEN_THROTTLED)));
         endpoint.ifPresent(builder::endpointOverride);
         client = builder.build();
     }

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,11 +22,16 @@ class S3ListingTest {
             + "<NextContinuationToken>next</NextContinuationToken></ListBucketResult>";
 
     private static Map<String, Long> list(String firstPage, String secondPage) throws IOException {
+        return list(firstPage, secondPage, new AtomicInteger());
+    }
+
+    private static Map<String, Long> list(String firstPage, String secondPage, AtomicInteger errors)
+            throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
                 boolean goesOn = exchange.getRequestURI().getQuery().contains("continuation-token");
-                exchange.sendResponseHeaders(200, 0);
+                exchange.sendResponseHeaders(errors.getAndDecrement() > 0 ? 500 : 200, 0);
                 exchange.getResponseBody().write((goesOn ? secondPage : firstPage).getBytes(UTF_8));
             }
         });
@@ -46,6 +52,12 @@ class S3ListingTest {
     void aListingEndsWhereItSaysSo() throws IOException {
         assertThat(list(FIRST, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"))
                 .isEqualTo(Map.of("data/a", 3L));
+    }
+
+    @Test
+    void aCallOutlastsARunOfErrors() throws IOException {
+        String last = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
+        assertThat(list(FIRST, last, new AtomicInteger(4))).containsOnlyKeys("data/a");
     }
 
     @ParameterizedTest
