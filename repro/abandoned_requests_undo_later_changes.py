@@ -57,7 +57,7 @@ def fill(c: Any, n: int) -> None:
         end("could not stage: a bulk failed", 2)
 
 
-REQUESTS = [
+REQUESTS: Any = [
     ("DELETE", "/_cuts/daily", None),
     ("POST", "/staging/_delete_by_query", {"query": {"match_all": {}}}),
     ("POST", "/_aliases", rollover(2)),

@@ -7,7 +7,7 @@ import glob
 import os
 import sys
 
-from lib import SCRATCH, Cluster, say
+from lib import SCRATCH, Cluster
 from verdict import end, must
 
 CHANGES = {"typed": {"properties": {"code": {"type": "long"}}}, "strict": {"dynamic": "strict"}}

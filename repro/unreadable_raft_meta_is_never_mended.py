@@ -15,7 +15,6 @@ import promise_lab
 promise_lab.enter()
 import os  # noqa: E402
 import struct  # noqa: E402
-import subprocess  # noqa: E402
 import time  # noqa: E402
 
 import lib  # noqa: E402

@@ -88,7 +88,7 @@ final class Assembler {
     /** When a round last got an answer that left it whole. */
     private long gotWholeNanos;
 
-    /** Of the metadata when the last cut was logged. Beside a slow disk, this node's catalog is behind that. */
+    /** Of the metadata when the last cut was logged, or this began. Beside a slow disk, this node's catalog is behind that. */
     private long postedVersion;
 
     private long ticks;
@@ -101,6 +101,7 @@ final class Assembler {
         this.catalog = catalog;
         this.metadataBlob = metadataBlob;
         this.ledger = Ledger.read(metadataBlob.current()).resumedIn(metadataBlob.cutIds());
+        this.postedVersion = metadataBlob.stateVersion();
         this.catalogCaughtUp = catalog.sync();
         this.beganNanos = scheduler.nanoTime();
         this.lastInstant = beganNanos;

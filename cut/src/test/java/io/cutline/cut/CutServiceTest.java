@@ -203,6 +203,20 @@ class CutServiceTest {
     }
 
     @Test
+    void theFirstCutsOfANewAssemblerAreNoOlderThanTheMetadata() {
+        world.state = world.state.withVersion(world.state.version() + 1);
+        world.sim.run(Duration.ofSeconds(2));
+        world.laggingStates.put("n1", world.state);
+        world.metadata.elect("n1", "n0");
+
+        for (int step = 0; step < 30; step++) {
+            world.sim.run(Duration.ofMillis(50));
+            assertThat(acquire(world.wanted(false, "a"), Duration.ZERO).cut().metadataVersion())
+                    .isEqualTo(world.state.version());
+        }
+    }
+
+    @Test
     void aNewAssemblerForgetsAnIndexOnlyOnceItKnowsThatItIsGone() {
         UUID b = world.state.requireIndex("b").uuid();
         world.laggingStates.put("n1", world.state.withoutIndex("b"));

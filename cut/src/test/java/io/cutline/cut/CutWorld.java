@@ -309,6 +309,11 @@ final class CutWorld {
             }
 
             @Override
+            public long stateVersion() {
+                return state.version();
+            }
+
+            @Override
             public byte[] current() {
                 return replica.applied() == 0 || bug == Bug.LEDGER_FORGOTTEN
                         ? new byte[0]

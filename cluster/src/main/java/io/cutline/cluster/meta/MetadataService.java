@@ -186,6 +186,11 @@ public final class MetadataService implements MetadataBlob {
     }
 
     @Override
+    public long stateVersion() {
+        return replica.map(open -> open.state().version()).orElse(0L);
+    }
+
+    @Override
     public byte[] current() {
         return replica.map(MetadataReplica::metadataBlob).orElseGet(() -> new byte[0]);
     }

@@ -80,7 +80,7 @@ public final class FormerNames {
         }
         Set<UUID> unseen = new HashSet<>(indices);
         present.forEach(index -> unseen.remove(index.uuid()));
-        since(version).orElse(List.of()).forEach(former -> unseen.remove(former.index()));
+        formers.forEach(former -> unseen.remove(former.index()));
         return unseen.isEmpty() && !skipped.contains(version);
     }
 

@@ -11,6 +11,9 @@ public interface MetadataBlob {
     /** The start of the {@link CutIds} of the history that this node leads. */
     long cutIds();
 
+    /** Of the state that has been applied here, which its catalog may be behind. */
+    long stateVersion();
+
     /** The newest post applied here, or no bytes. */
     byte[] current();
 
