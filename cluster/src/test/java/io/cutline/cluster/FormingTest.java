@@ -261,8 +261,9 @@ class FormingTest {
             cluster.awaitGreen();
             cluster.admin().drain("n1", true).join();
             cluster.admin().drain("n2", true).join();
-            cluster.createIndex("a", 1, 2);
+            cluster.createIndex("a", 1, 0);
             cluster.write("a", 20);
+            cluster.admin().setReplicas("a", 2, false).join();
             GroupInfo group = cluster.groups("a").getFirst();
             List<Path> obstacles =
                     List.of(Files.createFile(cluster.folder(1, group)), Files.createFile(cluster.folder(2, group)));

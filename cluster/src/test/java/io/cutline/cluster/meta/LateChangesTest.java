@@ -117,13 +117,13 @@ class LateChangesTest {
     }
 
     @Test
-    void aDrainLetsWritesRestOnOneDiskOnlyIfItLeavesOneNode() {
+    void noDrainLetsWritesRestOnOneDisk() {
         IndexInfo index = create(new UUID(0, 2)).withSettings(new IndexSettings(1, 2, 1));
         submit("n0", new Command.Drain("n2", true));
         assertThat(replica.state().awaitsSecondReplica(index, group())).isTrue();
 
         submit("n0", new Command.Drain("n0", true));
-        assertThat(replica.state().awaitsSecondReplica(index, group())).isFalse();
+        assertThat(replica.state().awaitsSecondReplica(index, group())).isTrue();
     }
 
     @Test

@@ -220,15 +220,14 @@ public record ClusterState(
 
     /**
      * Whether a write to this group would be on one disk only, although the index has replicas and the cluster has three
-     * members that hold data, up or not, unless all but one are draining. A group that an accepted loss left on one is excused until
+     * members that hold data, whether up, down or draining. A group that an accepted loss left on one is excused until
      * it has had a second.
      */
     public boolean awaitsSecondReplica(IndexInfo index, GroupInfo group) {
         return group.members().size() == 1
                 && index.settings().replicas() > 0
                 && !group.rescue().excused()
-                && dataMembers(_ -> true) >= 3
-                && dataMembers(node -> !node.draining()) >= 2;
+                && dataMembers() >= 3;
     }
 
     /**
@@ -243,12 +242,11 @@ public record ClusterState(
     }
 
     /** A founding voter counts, although it may not have been listed yet. */
-    private long dataMembers(Predicate<NodeInfo> counted) {
+    private long dataMembers() {
         return Stream.concat(nodes.keySet().stream(), metadata.members().stream())
                 .distinct()
                 .map(nodes::get)
-                .filter(node ->
-                        node == null || (counted.test(node) && node.traits().holdsData()))
+                .filter(node -> node == null || node.traits().holdsData())
                 .count();
     }
 
