@@ -12,13 +12,9 @@ If the name has another index by then, it gets 503.
 That left a race: behind a proxy the connection seems open, and a woken node may hear of the new index before it runs the request. A login that waits for its lease always does.
 So a deletion means only an index that the node knew when it read the request (`KnownIndices`). One that it hears of while it catches up from a pause of over a second counts as known 3 s later, and a further pause starts that time again.
 
-A second independent test by a model found the same with other requests. A cut-off node kept trying for 20 s, and then deleted the next named cut or view of a name, or put back an alias or a template (`abandoned_requests_undo_later_changes.py`).
-So a thread knows the client that it works for (`Asker`), on both ports. Each attempt at a change of the metadata first hears from the leader, then looks whether the client is still there, and expires with its own timeout, which is 3 s in a cluster of up to 250 nodes.
-`_delete_by_query` looks before each batch.
+**The test.** `LateChangesTest.aDeletionSparesTheNextIndexOfItsName` and `aRequestThatMayHaveWaitedThroughAPause…`. Only the scripts cover the connection, closed or open (`delete_behind_a_proxy_removes_the_next_index.py`).
 
-**The test.** `LateChangesTest.aDeletionSparesTheNextIndexOfItsName`, `aChangeIsNotSentOnceItsClientHasGone` and `aRequestThatMayHaveWaitedThroughAPause…`. Only the scripts cover the connection, closed or open (`delete_behind_a_proxy_removes_the_next_index.py`).
-
-**The cost.** A call to the metadata's leader for each change, and a field of wire level 8. A node that has not yet heard of an index refuses to delete it, and so does one that has just woken to it. A client that hangs up without waiting may have nothing applied.
+**The cost.** A call to the metadata's leader for each deletion, and a field of wire level 8. A node that has not yet heard of an index refuses to delete it, and so does one that has just woken to it. A client that hangs up without waiting may have nothing applied.
 
 **What is left.** A proxy that holds a request itself, and passes it on later, makes a new request of it. No node can tell that from one that is meant, so it deletes the index that has the name by then.
-Only keeping every deleted index's files would help there, and then a deletion would free no room. Other requests are not bound to what the node knew, so they are safe only if the connection closes. A write of documents that has begun goes on for up to 20 s without its client, and an override to its end.
+Only keeping every deleted index's files would help there, and then a deletion would free no room. [Other requests](189-abandoned-requests.md) are not bound to what the node knew.

@@ -259,10 +259,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
 
     @Override
     public void vouch() throws IOException {
-        if (!isVouchedFor()) {
-            Files.write(root.resolve("node.vouched"), new byte[0]);
-            Durable.syncFolder(root);
-        }
+        Durable.mark(root.resolve("node.vouched"), true);
     }
 
     @Override

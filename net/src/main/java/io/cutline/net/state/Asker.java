@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /**
  * The client for whom a thread works. One that has hung up may have made later changes through another node, which its request must not
- * undo. So a change asks for it last, after every wait. See journal/bugs/122-abandoned-delete.md.
+ * undo. So a change asks for it last, after every wait. See journal/bugs/189-abandoned-requests.md.
  */
 public record Asker(Supplier<CompletableFuture<Boolean>> presence) {
     /** For work that needs no client. */

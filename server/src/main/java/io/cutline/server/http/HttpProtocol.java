@@ -5,7 +5,6 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Rights;
-import io.cutline.net.state.Asker;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import io.cutline.server.net.ClientGone;
@@ -130,10 +129,7 @@ public final class HttpProtocol implements Protocol {
                 request.requireNoBody();
             }
             // A client that has given up may have sent later requests elsewhere, which this one must not undo.
-            client.requirePresent();
-            if (route.audited()) {
-                Asker.current().requirePresent().join();
-            }
+            client.requireStillAsking();
             Reply reply = route.audited()
                     ? Trail.change(route.endpoint(), request)
                     : route.endpoint().answer(request);

@@ -46,6 +46,10 @@ public final class Client {
     private volatile Inboxes inboxes;
     private volatile boolean discarded;
     private volatile Runnable cancelWork = () -> {};
+
+    /** Done once the network thread has looked for what follows the last message. */
+    private volatile CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
+
     private ChannelFuture lastWrite;
     private Optional<Sender> sender = Optional.empty();
     private boolean leaving;
@@ -173,18 +177,24 @@ public final class Client {
         }
     }
 
-    /** After a pause, the end of a connection is read later than its request. So this lets the network thread poll once more. */
-    private CompletableFuture<Boolean> isSurelyPresent() {
-        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    /** As {@link #requirePresent}, also if the end of the connection waited in the socket with the request, as after a pause. */
+    public void requireStillAsking() {
+        reading.join();
+        requirePresent();
+    }
+
+    /** Completes once the network thread has looked at its sockets anew. A task that a task schedules runs only after that. */
+    private CompletableFuture<Void> nextPoll() {
+        CompletableFuture<Void> polled = new CompletableFuture<>();
         try {
             channel.eventLoop()
                     .execute(() -> channel.eventLoop()
-                            .schedule(() -> {}, 1, TimeUnit.MILLISECONDS)
-                            .addListener(_ -> answer.complete(channel.isActive())));
+                            .schedule(() -> {}, 0, TimeUnit.NANOSECONDS)
+                            .addListener(_ -> polled.complete(null)));
         } catch (RejectedExecutionException _) {
-            answer.complete(false);
+            polled.complete(null);
         }
-        return answer;
+        return polled;
     }
 
     /** For long work on the connection's thread. Nothing preempts a virtual thread, and other connections need its carrier. */
@@ -278,7 +288,7 @@ public final class Client {
     private void serve(Duration waitedForThread) {
         waited = waitedForThread;
         try {
-            new Asker(this::isSurelyPresent).run(() -> protocol.serve(this));
+            new Asker(() -> nextPoll().thenApply(_ -> channel.isActive())).run(() -> protocol.serve(this));
         } catch (ClientGone _) {
             LOG.debug("{} has gone", channel.remoteAddress());
         } catch (RuntimeException e) {
@@ -429,6 +439,7 @@ public final class Client {
     private final class Receiver extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
+            reading = nextPoll();
             enqueue(message);
             dropExcess(inboxes);
         }
