@@ -251,6 +251,24 @@ class SalvageTest {
         }
     }
 
+    @Test
+    void aRowBeyondAFlawDoesNotPassForTheVersionWhoseNumberItGets() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 0);
+            send(cluster, new Write.Create("lost", source(1)));
+            Version old = ((WriteResult.Applied) send(cluster, new Write.Create("row", source(2)))).version();
+            send(cluster, new Write.Index("row", source(3), Optional.empty()));
+            Path folder = cluster.folder(0, cluster.groups("a").getFirst());
+            cluster.crash(0);
+            spoilEntryOf(1, folder);
+
+            acceptLoss(cluster.start(0), 1);
+            Optional<Write.Expected> stale = Optional.of(new Write.Expected(old.seqNo(), old.term()));
+            assertThat(send(cluster, new Write.Index("row", source(4), stale))).isInstanceOf(WriteResult.Failed.class);
+        }
+    }
+
     /** One shard with two documents, each in a segment of its own. */
     private static Path withTrimmableLog(TestCluster cluster, Write first) throws IOException {
         cluster.awaitGreen();

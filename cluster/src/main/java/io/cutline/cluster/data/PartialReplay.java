@@ -26,8 +26,12 @@ import java.util.Set;
  * difference, and takes a condition for met if it lies within them.
  */
 final class PartialReplay implements ClosedLog.Entries {
-    /** The numbers that a replayed row may have had at first. */
-    private record Numbers(long least, long most) {}
+    /** The numbers that a replayed row may have had at first, and its term then. */
+    private record Numbers(long least, long most, long term) {
+        Numbers(long least, long most) {
+            this(least, most, 0);
+        }
+    }
 
     private static final long UNBOUNDED = Long.MAX_VALUE / 2;
 
@@ -35,6 +39,7 @@ final class PartialReplay implements ClosedLog.Entries {
     private final Mapping newest;
     private final int number;
     private final long heldIndex;
+    private final long unseenTerm;
     private final Map<String, Numbers> replayed = new HashMap<>();
 
     /** The ids whose rows may differ from the first run's, so that a write to one may have had another outcome. */
@@ -50,8 +55,10 @@ final class PartialReplay implements ClosedLog.Entries {
     /**
      * @param newest the metadata's, for a document with fields that a lost entry may have mapped
      * @param heldIndex that of the last entry which the shard's segments were made of
+     * @param unseenTerm for rows whose numbers may have changed, so that no client's condition on another version fits them
      */
-    PartialReplay(Shard shard, int number, Mapping mapping, Mapping newest, long heldIndex) {
+    PartialReplay(Shard shard, int number, Mapping mapping, Mapping newest, long heldIndex, long unseenTerm) {
+        this.unseenTerm = unseenTerm;
         this.newest = newest;
         this.shard = shard;
         this.number = number;
@@ -71,7 +78,7 @@ final class PartialReplay implements ClosedLog.Entries {
         if (index > heldIndex) {
             lastBeforeGap = Math.min(lastBeforeGap, last.least());
             last = new Numbers(last.least(), UNBOUNDED);
-            replayed.replaceAll((_, numbers) -> new Numbers(numbers.least(), UNBOUNDED));
+            replayed.replaceAll((_, numbers) -> new Numbers(numbers.least(), UNBOUNDED, numbers.term()));
         }
         mayLackFields = true;
         return true;
@@ -122,7 +129,10 @@ final class PartialReplay implements ClosedLog.Entries {
             return;
         }
         long before = shard.maxSeqNo();
-        applyAsMapped(stamp, met ? withoutCondition(write) : write);
+        boolean keepsItsNumber = last.least() == before && last.most() == before;
+        applyAsMapped(
+                keepsItsNumber ? stamp : new Shard.Stamp(stamp.logIndex(), unseenTerm, stamp.timeMillis()),
+                met ? withoutCondition(write) : write);
         if (shard.maxSeqNo() == before) {
             tookNoNumber(write);
             return;
@@ -136,7 +146,7 @@ final class PartialReplay implements ClosedLog.Entries {
         }
         // Of several writes with one condition, only the first was taken.
         long least = Math.max(last.least(), met ? condition.orElseThrow().seqNo() : -1) + 1;
-        replayed.put(write.id(), new Numbers(least, last.most() + 1));
+        replayed.put(write.id(), new Numbers(least, last.most() + 1, stamp.term()));
         last = new Numbers(last.least() + (doubtful.contains(write.id()) ? 0 : 1), last.most() + 1);
     }
 
@@ -165,7 +175,7 @@ final class PartialReplay implements ClosedLog.Entries {
         return old instanceof Lookup.Found(Version version, byte[] _)
                 && expected.isMetBy(new Version(
                         Math.clamp(expected.seqNo(), numbers.least(), numbers.most()),
-                        version.term(),
+                        numbers.term(),
                         version.number()));
     }
 

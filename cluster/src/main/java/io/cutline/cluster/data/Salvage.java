@@ -89,6 +89,8 @@ public final class Salvage {
                 lastIndex = Math.max(lastIndex, shard.appliedLogIndex());
             }
         }
+        long term = Math.max(
+                RaftReplica.firstTermOf(index.epoch()), reached.position().term() + RaftReplica.TERMS_SKIPPED_BY_FORCE);
         Mapping mapping = reached.mapping();
         for (int number = group.firstShard(); group.holds(number); number++) {
             OptionalLong held = OptionalLong.empty();
@@ -103,7 +105,8 @@ public final class Salvage {
                         number,
                         plan.from().mapping(),
                         index.mapping(),
-                        held.orElse(Math.max(beforeFlaw, shard.appliedLogIndex())));
+                        held.orElse(Math.max(beforeFlaw, shard.appliedLogIndex())),
+                        term);
                 lastIndex =
                         Math.max(lastIndex, log(folder).replayAfter(plan.from().position(), rest));
                 shard.commit();
@@ -111,8 +114,6 @@ public final class Salvage {
                 mapping = rest.mapping().isNewerThan(mapping) ? rest.mapping() : mapping;
             }
         }
-        long term = Math.max(
-                RaftReplica.firstTermOf(index.epoch()), reached.position().term() + RaftReplica.TERMS_SKIPPED_BY_FORCE);
         Position start = new Position(term, lastIndex + 1);
         // A copy that lacks documents must not pass for one that contains a replica which has them.
         Lineage lineage = plan.everyShard() ? reached.knownLineage() : Lineage.unknownThrough(start);
