@@ -12,6 +12,7 @@
 | R's values moved by a column | `NA` passed for nothing after a last delimiter | It is asked about |
 | A first row of text, `NA`, serial days and `1.10` were guessed | A question needed a sign of doubt | Now silence needs a sign, such as a usual name |
 | Times, decimals and doubles lost digits | Only guessed doubles of up to four places were checked | `Digits` checks every value against the column that it will go to |
+| Dates in JSON became text if some were not ISO 8601, or had `+0100` | The ISO ones counted as words | They are asked about |
 | Parquet: damage, joined files, renamed columns, Base64, nested decimals, INT96, instants of nanoseconds as text | DuckDB and its driver were trusted with all of these | `ParquetFooter` checks the file, and `ParquetRows` types every level |
 
 **Tests.** `DataFileTest`, `LoadTest`, and the three scripts `load_doubles_an_edited_copy.py`, `load_misreads_more_files.py` and `load_misreads_parquet.py`.
@@ -19,7 +20,8 @@
 **Not chosen.** To sample every earlier file would read all ids at each load. To pass over empty rows after a byte order mark would lose those of pandas' `utf-8-sig`.
 To read INT96 as nanoseconds would overflow in the year 2262.
 
-**Cost.** A CSV file is read three times again, since the survey no longer stands in for the rehearsal. Some files that loaded rightly are now asked about: a list of countries with Namibia,
+**Cost.** A CSV file is read three times again, since the survey no longer stands in for the rehearsal. A million rows of six columns took 26 s in one run on three cores, between runs of 25 and 19 s at fd08bf64.
+Some files that loaded rightly are now asked about: a list of countries with Namibia,
 a sheet with empty rows, a quotient of twenty digits. The check for an edition waits for a cut.
 
 **Left.** Names are still evidence: a first row that says `Name`, serial days under `amount`, or the code `1.10` under `price`, is believed. A copy with a value changed in most rows passes for new data.

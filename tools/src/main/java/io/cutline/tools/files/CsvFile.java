@@ -77,6 +77,7 @@ final class CsvFile implements DataFile {
                     totals.see(line.get());
                 }
             }
+            lines.requireNoEmptyRowInDoubt();
             repeatedHeader = lines.repeatedHeader();
         }
         totals.end();

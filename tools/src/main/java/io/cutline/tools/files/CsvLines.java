@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -32,6 +33,7 @@ final class CsvLines implements Closeable {
     private final List<String> names = new ArrayList<>();
 
     private Optional<Line> repeatedHeader = Optional.empty();
+    private OptionalLong emptyRow = OptionalLong.empty();
 
     /**
      * @param cells by their columns' names, without those that are missing
@@ -86,6 +88,15 @@ final class CsvLines implements Closeable {
         return repeatedHeader;
     }
 
+    /** Call it at the end. What else is wrong, such as a title above an empty row, then comes first. */
+    void requireNoEmptyRowInDoubt() throws Ambiguity {
+        if (emptyRow.isPresent()) {
+            throw new Ambiguity(
+                    "line %d has only empty cells, as a row of NULLs has and a gap in a spreadsheet; give --empty-rows load or --empty-rows skip"
+                            .formatted(emptyRow.getAsLong()));
+        }
+    }
+
     Optional<Line> next() throws IOException {
         for (long line = nextLine(); hasNext(); line = nextLine()) {
             List<String> cells = layout.cellsOf(records.next());
@@ -134,12 +145,11 @@ final class CsvLines implements Closeable {
         return false;
     }
 
-    private boolean loadsEmptyRow(long line) throws Ambiguity {
-        return options.emptyRows
-                .map(FileOptions.Fate.LOAD::equals)
-                .orElseThrow(() -> new Ambiguity(
-                        "line %d has only empty cells, as a row of NULLs has and a gap in a spreadsheet; give --empty-rows load or --empty-rows skip"
-                                .formatted(line)));
+    private boolean loadsEmptyRow(long line) {
+        if (options.emptyRows.isEmpty() && emptyRow.isEmpty()) {
+            emptyRow = OptionalLong.of(line);
+        }
+        return options.emptyRows.equals(Optional.of(FileOptions.Fate.LOAD));
     }
 
     private boolean hasNext() throws IOException {

@@ -74,7 +74,8 @@ final class EarlierEdition {
     }
 
     private static EarlierEdition read(Table table, String hash, JsonNode mappings, List<String> own) {
-        String rows = "SELECT _source FROM %s WHERE %s = '%s'".formatted(table.name(), FILE, hash);
+        String rows = "SELECT _source FROM %s WHERE %s"
+                .formatted(table.name(), hash.isEmpty() ? FILE + " = ''" : "_id LIKE '" + hash + "-%'");
         Resemblance alike = Resemblance.to(own, mappings);
         List<Object> parameters = new ArrayList<>(alike.parameters());
         parameters.add(own.stream().map(String::strip).toList());

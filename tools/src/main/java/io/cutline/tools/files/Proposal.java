@@ -39,7 +39,7 @@ final class Proposal {
 
     /** As text, these do not compare with each other, or with a query's literal, as what they stand for does. */
     private static final Pattern MISORDERED =
-            Pattern.compile("-?(0|[1-9]\\d*)\\.\\d\\d|(?!\\d{4}-\\d\\d-\\d\\d)" + ColumnSurvey.SOME_DATE);
+            Pattern.compile("-?(0|[1-9]\\d*)\\.\\d\\d|(?!\\d{4}-\\d\\d-\\d\\d [\\d:.]+$)" + ColumnSurvey.SOME_DATE);
 
     private final Map<String, String> declared;
     private final Map<String, String> chosen;
@@ -95,9 +95,11 @@ final class Proposal {
     }
 
     private void showString(Cell cell) {
-        if (MISORDERED.matcher(cell.text()).matches()) {
+        if (MISORDERED.matcher(cell.text()).matches() && !DateSpelling.isIso(cell.text())) {
             firstMisordered.putIfAbsent(cell.column(), cell);
-        } else if (!cell.text().isEmpty() && DecimalMark.POINT.read(cell.text()).isEmpty()) {
+        } else if (!cell.text().isEmpty()
+                && !ColumnSurvey.SOME_DATE.matcher(cell.text()).matches()
+                && DecimalMark.POINT.read(cell.text()).isEmpty()) {
             withWords.add(cell.column());
             firstMisordered.remove(cell.column());
         }
