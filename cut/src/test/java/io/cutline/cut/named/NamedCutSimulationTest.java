@@ -65,6 +65,21 @@ class NamedCutSimulationTest {
         assertThat(acknowledged).hasPositiveValue();
     }
 
+    @Test
+    void aForgottenCutKeepsItsIndexWhileNoShardAnswers() {
+        AtomicInteger forgotten = new AtomicInteger();
+        for (int seed = 0; seed < 30; seed++) {
+            Story story = new Story(seed);
+            story.world.simulation.runUntil(story.make("x", List.of("a"))::isDone, Duration.ofSeconds(20));
+            story.world.metadata().dataGroups().forEach(group -> story.world.silentGroups.add(group.id()));
+            story.loseMetadata();
+            forgotten.addAndGet(
+                    story.promised.size() - story.world.metadata().namedCuts().size());
+            story.tryToDeleteIndex("a");
+        }
+        assertThat(forgotten).hasPositiveValue();
+    }
+
     private static final class Story {
         final PinWorld world;
         final List<NamedCut> promised = new ArrayList<>();
