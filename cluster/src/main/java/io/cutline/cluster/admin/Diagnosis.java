@@ -12,6 +12,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.raft.RaftReplica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -60,8 +61,26 @@ final class Diagnosis {
                         Maps.filterKeys(survey.reports(), state.nodes()::containsKey), NodeReport::newestLevel)),
                 survey.leader(state.metadata()),
                 List.copyOf(replicas),
-                Streams.concat(fatal.stream(), lesser.stream(), forgottenReplicas(), unfinishedIndices())
+                Streams.concat(
+                                fatal.stream(),
+                                lesser.stream(),
+                                differentZoneRules(),
+                                forgottenReplicas(),
+                                unfinishedIndices())
                         .toList());
+    }
+
+    /** It changes no colour, since a change of JDK goes node by node, and waits for green after each. */
+    private Stream<String> differentZoneRules() {
+        Map<String, List<String>> nodes = new TreeMap<>();
+        new TreeMap<>(survey.reports())
+                .forEach((node, report) -> report.zoneRules()
+                        .ifPresent(edition -> nodes.computeIfAbsent(edition, _ -> new ArrayList<>())
+                                .add(node)));
+        return nodes.size() < 2
+                ? Stream.empty()
+                : Stream.of("the nodes' JDKs have different time zone rules, and may disagree on local times: " + nodes
+                        + ". Give them all the same JDK");
     }
 
     /** They change no colour, since the cluster waits for none of them. */

@@ -9,6 +9,7 @@ import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.Doubt;
 import io.cutline.raft.RaftReplica;
 import java.time.Duration;
+import java.time.zone.ZoneRulesProvider;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +28,33 @@ public final class ReplicaCalls {
      * @param stateVersion that of the newest state that the node has seen
      * @param newestLevel the highest {@link WireLevel} that its build knows
      * @param forgotten the folders in which it keeps replicas that no group has
+     * @param zoneRules the edition of its JDK's time zone rules
      */
     public record NodeReport(
             long stateVersion,
             Map<UUID, ReplicaReport> replicas,
             @Added(tag = 6, skippable = true) List<Doubt> doubts,
             @Added(tag = 20, skippable = true) int newestLevel,
-            @Since(8) @Added(tag = 21, skippable = true) List<String> forgotten) {
+            @Since(8) @Added(tag = 21, skippable = true) List<String> forgotten,
+            @Since(8) @Added(tag = 29, skippable = true) Optional<String> zoneRules) {
         public NodeReport {
             newestLevel = Math.max(newestLevel, WireLevel.OLDEST);
+        }
+
+        /** With the zone rules of this process. */
+        public NodeReport(
+                long stateVersion,
+                Map<UUID, ReplicaReport> replicas,
+                List<Doubt> doubts,
+                int newestLevel,
+                List<String> forgotten) {
+            this(
+                    stateVersion,
+                    replicas,
+                    doubts,
+                    newestLevel,
+                    forgotten,
+                    Optional.of(ZoneRulesProvider.getVersions("UTC").lastKey()));
         }
 
         public NodeReport(long stateVersion, Map<UUID, ReplicaReport> replicas) {
