@@ -58,5 +58,5 @@ We first let only plain comparisons through for doubles, whose equal values can 
 
 ## Left
 
-The outcome is an error, never other rows. Past either bound the first error stands, as it does for a subquery that reads a recursive query's own rows, and if a mapping changes between the two runs.
+The outcome is an error, never other rows. Past either bound the first error stands, as it does for a subquery that reads a recursive query's own rows, and if an alias or a view changes between the two runs.
 Within one run of a subquery the planner still chooses the order of joins, as it does in any statement. The guards of the first plan stay, since they spare common statements a second run.

@@ -91,6 +91,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
     Runnable whileAcquiring = () -> {};
     Runnable afterAcquiring = () -> {};
     Runnable whileBinding = () -> {};
+    Runnable whileRunning = () -> {};
 
     private final Map<Runnable, Duration> timers = new ConcurrentHashMap<>();
     private ClusterState agreed = ClusterState.EMPTY;
@@ -290,6 +291,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
 
             @Override
             public Optional<Batch> next() {
+                whileRunning.run();
                 if (query.cut().id() > 0 && query.cut().id() <= lastDroppedCut) {
                     if (given++ < rowsBeforeDrop) {
                         return Optional.of(new Batch(1, List.of(Vector.of(Type.BIGINT, List.of(1L)))));

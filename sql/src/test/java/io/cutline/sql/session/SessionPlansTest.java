@@ -210,6 +210,19 @@ class SessionPlansTest extends OneSession {
     }
 
     @Test
+    void aSecondRunIgnoresTheFieldsThatCameDuringTheFirst() {
+        node.create("growing", "a long");
+        node.whileRunning = () -> {
+            node.whileRunning = () -> {};
+            node.remap("growing", "a long, b long");
+            throw ErrorCode.DIVISION_BY_ZERO.error("division by zero");
+        };
+        run("SELECT *, (SELECT max(buyer_id / a) FROM buyers) FROM growing");
+        assertThat(node.queries).hasSize(2);
+        assertThat(lastQuery().plan().types()).hasSize(2);
+    }
+
+    @Test
     void aStatementThatIsNotDescribedTakesTheColumnsOfItsCut() {
         node.create("growing", "a long");
         Prepared prepared = session.prepareUndescribed("SELECT * FROM growing", List.of());
