@@ -16,6 +16,8 @@ A read-only session can no longer change users, and `DISCARD ALL` must come by i
 | `'  {}'::json #> '{}'` | Loses its spaces as in PostgreSQL, which keeps those before a scalar. The first try dropped those too |
 | `right('crate', -2147483648)` | No bug. PostgreSQL 15.18 gives `crate` too, and the script expected an empty text |
 | `(orders CROSS JOIN unnest(tags) t) j GROUP BY _id` | 42803. `_id` had passed for the key of the whole join |
+| `timestamptz '1996-10-27 01:59:59.9999996 Europe/Berlin'` | Was an hour off, since it was rounded before its offset was found. `times.sql` has it |
+| `to_date('  ', 'YYYY')` | 22007, in place of 1 BC |
 | Two objects joined by `\|\|` (K20) | Was an error already |
 | A top-N by a sum skips a group that would overflow (K20) | Read, and not staged. It takes only sums of integers, which overflow after 4 billion rows in one group |
 | `n::regtype` grouped by `n::oid` (K20) | Left. The rows are those of `GROUP BY n`, where PostgreSQL gives an error |

@@ -62,3 +62,5 @@ SELECT id FROM sales WHERE at::date >= '2024-02-29' AND at::date <= '2024-03-01'
 SELECT id FROM sales WHERE date_trunc('year', at) = '2024-01-01'
 SELECT id FROM sales WHERE date_trunc('month', at) < '2023-12-01 00:00:01'
 SELECT id FROM sales WHERE date_trunc('week', at) > '2024-02-25'
+SELECT timestamptz '1996-10-27 01:59:59.9999996 Europe/Berlin', timestamptz '1996-03-31 02:59:59.9999996 Europe/Berlin'
+error SELECT to_date('  ', 'YYYY')

@@ -68,6 +68,13 @@ public final class TimeReader {
 
     private void read(List<Part> parts) {
         skipBlanks();
+        if (at > 0
+                && at == text.length()
+                && !parts.isEmpty()
+                && !parts.getFirst().field().isEmpty()) {
+            // Blanks alone are a bad value of the first field, where no text at all is none.
+            field(parts.getFirst(), true);
+        }
         for (int i = 0; i < parts.size() && at < text.length(); i++) {
             Effort.step();
             Part part = parts.get(i);

@@ -105,9 +105,16 @@ final class TimeText {
         if (type != Type.TIMESTAMPTZ) {
             return type == Type.DATE ? day : Times.timestamp(day, time);
         }
-        return parts.group("sign") != null
-                ? Times.timestamp(day, time - offset)
-                : zone.toInstant(Times.timestamp(day, time));
+        if (parts.group("sign") != null) {
+            return Times.timestamp(day, time - offset);
+        }
+        // As in PostgreSQL, a fraction that rounds up to the next second keeps the offset of the second that was
+        // written.
+        String seconds = parts.group("second");
+        long carried = seconds != null && seconds.contains(".")
+                ? micros("0" + seconds.substring(seconds.indexOf('.'))) / SECOND
+                : 0;
+        return Zone.shift(zone.toInstant(Times.timestamp(day, time - carried * SECOND)), carried);
     }
 
     /** A plain word that is no zone may have been meant as anything. */
