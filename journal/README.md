@@ -144,6 +144,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 ## SQL and its clients
 
 - [Testing SQL against PostgreSQL](differential-testing.md)
+- [Reaching with a few rows what takes millions](turned-knobs.md)
 - [Arrays, windows, grouping sets and recursion](analytic-sql.md)
 - [A second run in place of more guards](second-runs.md)
 - [The order of an input](input-order.md)

@@ -8,6 +8,8 @@ Found by a model's independent test of fd08bf64.
 
 **The fix.** Only the input of a resumable task gets a `Chunk`. Any other scan or task that ends early, and a cursor that goes back, fails the query.
 
-**The test.** Both scripts say `ok`. There is no Java test: one that forced declines and full chunks reached the path only now and then, and was dropped.
+**The test.** Both scripts say `ok`. `RepeatedWorkTest.aTaskThatCannotBeResumedReadsAllThatWasDeclined` gave 37,272 rows for 30,000 without the fix.
+An earlier test counted the pages of all tasks together, reached the path only now and then, and was dropped. This one declines once a task asks for its second page.
+[`TunedPlansTest`](../turned-knobs.md) finds the bug too.
 
 **The cost, and what is left.** No format changed. During an upgrade, an older node can still make the mistake. A newer coordinator then fails the query.

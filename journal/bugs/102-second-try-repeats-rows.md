@@ -8,6 +8,6 @@ Found by a model's independent test of fd08bf64.
 
 **The fix.** Each try fills its own table. `Tentative` fails a query whose work would start over after a row has left it.
 
-**The test.** `RepeatedWorkTest`, where a `Knob` lets a small index try again.
+**The test.** `RepeatedWorkTest`, where a `Knob` lets a small index try again. [`TunedPlansTest`](../turned-knobs.md) finds the bug too.
 
-**The cost, and what is left.** No format changed. Only that threshold is a knob so far, and no differential test turns it.
+**The cost.** No format changed.

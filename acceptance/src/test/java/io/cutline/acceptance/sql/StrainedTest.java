@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +36,14 @@ class StrainedTest {
                 System.out.printf("%s: '%s' is in the reports %d times%n", strain, sign, count);
                 assertThat(count).as("how often a report shows '%s'", sign).isPositive();
             }
+        }
+    }
+
+    @Test
+    void everyAnswerAndOrderEqualsPostgresUnderTurnedKnobs() throws IOException, SQLException {
+        try (Twins twins = new Twins(Strain.TUNED)) {
+            SqlCasesTest.run("tables", SqlCasesTest.FILES, Layout.ORDINARY, twins);
+            Dice.seeds().forEach(seed -> SqlCasesTest.compareSequences(seed, 400, twins));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.core.data;
 
+import io.cutline.core.knob.Knob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +14,11 @@ public record Batch(int rows, List<Vector> columns) {
     /** Whoever reads or makes values ends a batch at about this size, however few its rows. One row may be far larger. */
     public static final int TARGET_BYTES = 2 << 20;
 
+    private static final Knob PRODUCED_ROWS = new Knob("batch.rows", TARGET_ROWS, 3);
+
     /** The rows to aim for in a batch of this many columns. */
     public static int targetRows(int columns) {
-        return Math.clamp(TARGET_BYTES / Long.BYTES / Math.max(1, columns), 1, TARGET_ROWS);
+        return Math.clamp(TARGET_BYTES / Long.BYTES / Math.max(1, columns), 1, PRODUCED_ROWS.value());
     }
 
     public Batch {

@@ -11,7 +11,9 @@ public enum Chance {
     /** A task has no room for its reply. */
     NO_ROOM,
     /** A scan drops its pages for an idle reader, and reads them again. */
-    PAUSE;
+    PAUSE,
+    /** The estimates favour a top-N that sifts its candidates by the other side's keys. */
+    SIFTING;
 
     /** Never, unless a test {@link Tuning#apply makes} it. */
     public boolean isForced() {

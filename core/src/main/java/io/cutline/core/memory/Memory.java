@@ -2,6 +2,7 @@ package io.cutline.core.memory;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
+import io.cutline.core.knob.Chance;
 import io.cutline.core.settings.NodeSetting;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -95,6 +96,9 @@ public final class Memory implements MemoryAccount, AutoCloseable {
 
     /** False, and nothing changed, if the caller should spill instead. */
     public boolean trySet(long bytes) {
+        if (Chance.SHORTAGE.isForced() && bytes > used()) {
+            return false;
+        }
         return change(() -> bytes - used(), bytes > assuredBytes) == null;
     }
 

@@ -11,6 +11,7 @@ import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.eval.Evaluator;
 import io.cutline.core.expr.value.AbbreviatedKeys;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.JoinTable;
@@ -38,7 +39,7 @@ record BoundBuckets(Ref column, Expr bucket, Step.Filter filter) {
     private static final int MOST_ROWS = 20_000;
 
     /** With more pairs of a key and a bucket, few rows would share one. */
-    private static final int MOST_GROUPS = 200_000;
+    private static final Knob MOST_GROUPS = new Knob("bound_buckets.most_groups", 200_000, 16);
 
     /** Empty unless the join is of that kind. */
     static Optional<BoundBuckets> of(Step.Probe probe, Context context) {
@@ -56,7 +57,7 @@ record BoundBuckets(Ref column, Expr bucket, Step.Filter filter) {
                 || column.type().storage() == Type.Storage.OBJECT
                 || rows < (long) LEAST_ROWS_PER_KEY * table.keyCount()
                 || rows > MOST_ROWS
-                || (long) rows * table.keyCount() > MOST_GROUPS) {
+                || (long) rows * table.keyCount() > MOST_GROUPS.value()) {
             return Optional.empty();
         }
         try (Memory held = context.memory().part()) {

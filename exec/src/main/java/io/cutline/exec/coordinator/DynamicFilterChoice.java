@@ -4,6 +4,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Vector;
+import io.cutline.core.knob.Knob;
 import io.cutline.exec.Engine;
 import io.cutline.exec.operator.BuildSide;
 import io.cutline.exec.operator.JoinTable;
@@ -31,7 +32,7 @@ final class DynamicFilterChoice {
     /** Keys that outnumber the rows by this much cost more to send than the rows do to fetch. */
     private static final int KEYS_PER_ROW = 8;
 
-    private static final int ALWAYS_WORTH_SENDING = 10_000;
+    private static final Knob ALWAYS_WORTH_SENDING = new Knob("dynamic_filter_choice.always_worth_sending", 10_000, 2);
 
     private static final double NEARLY_ALL = 0.8;
 
@@ -74,7 +75,7 @@ final class DynamicFilterChoice {
 
     /** The distinct values of a table's key, unless the scan is better off without them. */
     static Optional<Vector> worthSending(Pipeline.Scan scan, KeyFilter key, IntFunction<BuildSide> tables) {
-        double most = ALWAYS_WORTH_SENDING
+        double most = ALWAYS_WORTH_SENDING.value()
                 + KEYS_PER_ROW * scan.estimate().map(Estimate::rows).orElse(Double.POSITIVE_INFINITY);
         return tables.apply(key.table()) instanceof JoinTable table
                 ? Optional.of(table.distinct(key.key())).filter(values -> values.size() <= most && !hasNull(values))
@@ -139,7 +140,8 @@ final class DynamicFilterChoice {
      * first passes fewer, and workers drop the rest anyway when they join.
      */
     private boolean isIdle(KeyFilter key, int cap, boolean joinedOnWorkers) {
-        if (travel != Engine.DynamicFilterMode.AUTO || offered.get(key).size() <= Math.max(cap, ALWAYS_WORTH_SENDING)) {
+        if (travel != Engine.DynamicFilterMode.AUTO
+                || offered.get(key).size() <= Math.max(cap, ALWAYS_WORTH_SENDING.value())) {
             return false;
         }
         double passing = rowsPassing(key);

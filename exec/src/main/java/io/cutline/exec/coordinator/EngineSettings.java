@@ -1,5 +1,6 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.knob.Knob;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.exec.exchange.Branching;
 import io.cutline.exec.spill.Spill;
@@ -23,6 +24,7 @@ public record EngineSettings(
         long taskRows,
         Branching branching,
         KeyNumbering numbering) {
+    private static final Knob MOST_PAGE_BYTES = new Knob("page.bytes", 8 << 20, 512);
 
     /** With the usual limits on spilling, sharing and branching. */
     public EngineSettings(long queryMemoryBytes, long nodeMemoryBytes, int cores, long pageBytes) {
@@ -82,7 +84,7 @@ public record EngineSettings(
                         queryBytes,
                         NodeSetting.NODE_QUERY_MEMORY.value(),
                         NodeSetting.CORES.count(),
-                        Math.min(8 << 20, queryBytes / ScanRequest.PAGES_PER_QUERY))
+                        Math.min(MOST_PAGE_BYTES.value(), queryBytes / ScanRequest.PAGES_PER_QUERY))
                 .with(new Spill.Limits(
                         NodeSetting.SPILL_ABOVE.value(),
                         NodeSetting.QUERY_SPILL.value(),

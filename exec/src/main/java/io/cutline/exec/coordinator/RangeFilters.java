@@ -10,6 +10,7 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.Evaluator;
 import io.cutline.core.expr.value.AbbreviatedKeys;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.BuildSide;
 import io.cutline.exec.operator.Context;
@@ -35,7 +36,7 @@ import java.util.stream.IntStream;
  */
 final class RangeFilters {
     /** More ranges are joined across their smallest gaps. */
-    private static final int MOST_RANGES = 2048;
+    private static final Knob MOST_RANGES = new Knob("range_filters.most_ranges", 2048, 1);
 
     private static final int BYTES_PER_ROW = 64;
     private static final int BYTES_PER_RANGE = 512;
@@ -158,9 +159,9 @@ final class RangeFilters {
             }
         }
         IntToDoubleFunction gapBefore = at -> (double) lows[at] - (double) ends[at - 1];
-        double closed = count <= MOST_RANGES
+        double closed = count <= MOST_RANGES.value()
                 ? -1
-                : IntStream.range(1, count).mapToDouble(gapBefore).sorted().toArray()[count - 1 - MOST_RANGES];
+                : IntStream.range(1, count).mapToDouble(gapBefore).sorted().toArray()[count - 1 - MOST_RANGES.value()];
         List<Range> ranges = new ArrayList<>();
         for (int at = 0; at < count; at++) {
             boolean joins = at > 0 && gapBefore.applyAsDouble(at) <= closed;

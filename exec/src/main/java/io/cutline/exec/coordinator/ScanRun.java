@@ -4,6 +4,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.operator.Branch;
@@ -37,10 +38,10 @@ final class ScanRun {
     private static final int MEMORY_PER_FILTERED_KEY = 64;
 
     /** A worker joins a whole batch before it sees that its page is full. */
-    private static final int MOST_MATCHES_SENT = 64;
+    private static final Knob MOST_MATCHES_SENT = new Knob("scan_run.most_matches_sent", 64, 2);
 
     /** So many rows of a table are read in order from the start, since they are unlikely to fit in a page. */
-    private static final int MANY_ROWS = 100_000;
+    private static final Knob MANY_ROWS = new Knob("scan_run.many_rows", 100_000, 4);
 
     /** To fetch a row and join it here takes about as long as to send a table that takes so many bytes in memory. */
     private static final int BYTES_PER_FETCHED_ROW = 24;
@@ -89,7 +90,7 @@ final class ScanRun {
                         table -> context.tables().apply(table).width()))
                 .orElse(split);
         boolean ordered = keys.sets().stream().allMatch(set -> set.size() == 0)
-                && reader.expectedRows() > MANY_ROWS
+                && reader.expectedRows() > MANY_ROWS.value()
                 && running.onWorkers().stream().allMatch(Step.Project.class::isInstance);
         Sink sink = context.open(running.onCoordinator(), out);
         Branch taken = new Branch(sink.takesLargeBatches() ? sink : rows -> context.emit(rows, sink));
@@ -188,7 +189,7 @@ final class ScanRun {
     }
 
     private boolean hasHotKey(int number) {
-        return table(number).rowsOfRepeatedKeys().anyMatch(rows -> rows > MOST_MATCHES_SENT)
+        return table(number).rowsOfRepeatedKeys().anyMatch(rows -> rows > MOST_MATCHES_SENT.value())
                 || table(number).hasWideValue();
     }
 

@@ -4,6 +4,7 @@ import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.knob.Chance;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.Engine;
@@ -263,7 +264,7 @@ final class Scans implements PhysicalPlanner.Counts {
 
     /** Whether a scan should drop what it holds, and {@link #awaitReader}. */
     boolean shouldPause() {
-        return !onTwoThreads && output.isPresent() && output.get().isReaderIdle();
+        return !onTwoThreads && output.isPresent() && (output.get().isReaderIdle() || Chance.PAUSE.isForced());
     }
 
     void awaitReader() {

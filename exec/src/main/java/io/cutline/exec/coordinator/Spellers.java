@@ -4,6 +4,7 @@ import io.cutline.cluster.data.LocalShards;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.expr.value.Values;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.net.state.Catalog;
@@ -45,9 +46,9 @@ final class Spellers implements NumberSource {
             Rpc.of("join.renumbering", Rpc.Lane.BULK, Question.class, Renumbered.class);
 
     /** The most in an answer that shares a connection with light queries. */
-    private static final int FEW_NUMBERS = 8192;
+    private static final Knob FEW_NUMBERS = new Knob("spellers.few_numbers", 8192, 4);
 
-    private static final int MANY_NUMBERS = 1 << 18;
+    private static final Knob MANY_NUMBERS = new Knob("spellers.many_numbers", 1 << 18, 64);
     private static final int LEAST_IN_ANSWER = 256;
 
     private final Transport transport;
@@ -102,11 +103,11 @@ final class Spellers implements NumberSource {
                 .mapToLong(range -> Math.max(
                         0, (range.to() == Integer.MAX_VALUE ? range.name().sorted() : range.to()) - range.from()))
                 .sum();
-        boolean few = asked <= FEW_NUMBERS;
+        boolean few = asked <= FEW_NUMBERS.value();
         return new Inquiry<>(
                         ranges,
                         few ? SPELL : BULK_SPELL,
-                        few ? FEW_NUMBERS : MANY_NUMBERS,
+                        few ? FEW_NUMBERS.value() : MANY_NUMBERS.value(),
                         Spelled::answers,
                         Spelling::to)
                 .start();
@@ -114,7 +115,7 @@ final class Spellers implements NumberSource {
 
     @Override
     public CompletableFuture<List<Optional<Renumbering>>> renumbering(List<Range> ranges) {
-        return new Inquiry<>(ranges, RENUMBERING, MANY_NUMBERS, Renumbered::answers, Renumbering::to).start();
+        return new Inquiry<>(ranges, RENUMBERING, MANY_NUMBERS.value(), Renumbered::answers, Renumbering::to).start();
     }
 
     private Optional<IndexInfo> indexOf(Range range) {
@@ -172,7 +173,7 @@ final class Spellers implements NumberSource {
                 return CompletableFuture.completedFuture(null);
             }
             Question question = new Question(positions.stream().map(ranges::get).toList(), mostNumbers);
-            return (mostNumbers == MANY_NUMBERS
+            return (mostNumbers == MANY_NUMBERS.value()
                             ? questions.askPatiently(nodes, call, question)
                             : questions.ask(nodes, call, question))
                     .thenCompose(given -> given.map(answer -> ask(

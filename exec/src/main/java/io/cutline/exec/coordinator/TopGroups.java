@@ -8,6 +8,7 @@ import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.JoinTable;
@@ -42,10 +43,10 @@ import java.util.stream.IntStream;
  */
 final class TopGroups {
     /** With fewer keys, all the groups cost less than a second round. */
-    private static final int MANY_KEYS = 20_000;
+    private static final Knob MANY_KEYS = new Knob("top_groups.many_keys", 20_000, 2);
 
     private static final int MOST_KEPT = 1000;
-    private static final int SPARE_GROUPS = 64;
+    private static final Knob SPARE_GROUPS = new Knob("top_groups.spare_groups", 64, 1);
     private static final int GROUPS_PER_KEPT = 4;
 
     /** A key that several of the table's rows have counts several times. While those are this rare, they are all candidates. */
@@ -142,7 +143,7 @@ final class TopGroups {
                 && read.stream()
                         .allMatch(value -> !Exprs.canFail(value)
                                 && Exprs.columns(value).stream().allMatch(isInput));
-        if (!possible || !(always || table.expectedRows() >= MANY_KEYS)) {
+        if (!possible || !(always || table.expectedRows() >= MANY_KEYS.value())) {
             return Optional.empty();
         }
         List<Expr> inputs = new ArrayList<>(
@@ -265,7 +266,7 @@ final class TopGroups {
     }
 
     private int keptByWorkers(Scans scans) {
-        return scans.isForced() ? (int) sort.keep() + 2 : SPARE_GROUPS + GROUPS_PER_KEPT * (int) sort.keep();
+        return scans.isForced() ? (int) sort.keep() + 2 : SPARE_GROUPS.value() + GROUPS_PER_KEPT * (int) sort.keep();
     }
 
     /** Steps that give the keys' bounds, as {@link Step.LargestGroups} describes them. */

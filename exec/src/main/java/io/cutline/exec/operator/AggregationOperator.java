@@ -2,6 +2,7 @@ package io.cutline.exec.operator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.spill.SpillRun;
 import io.cutline.plan.physical.Step;
@@ -21,10 +22,10 @@ import java.util.stream.IntStream;
  * the repeats, so its state can be merged like any other.
  */
 final class AggregationOperator extends Operator {
-    private static final int CACHED_GROUPS = 1 << 15;
+    private static final Knob CACHED_GROUPS = new Knob("aggregation_operator.cached_groups", 1 << 15, 2);
 
     /** A worker stops grouping if it has this many groups, and nearly every row has begun one. */
-    private static final int TRIED_GROUPS = 1 << 16;
+    private static final Knob TRIED_GROUPS = new Knob("aggregation_operator.tried_groups", 1 << 16, 4);
 
     private static final double NEARLY_ALL = 0.9;
 
@@ -117,13 +118,13 @@ final class AggregationOperator extends Operator {
         }
         chargeOrSpill();
         if (mayPartition
-                && groups.size() > CACHED_GROUPS
+                && groups.size() > CACHED_GROUPS.value()
                 && groups.isHashed()
                 && memory.trySet(3 * groups.sizeInBytes())) {
             partitioned = new PartitionedGroups(step, groups);
             groups = new Groups(step);
         } else if (mayRepeatGroups
-                && groups.size() > Math.max(TRIED_GROUPS, NEARLY_ALL * rowsSeen)
+                && groups.size() > Math.max(TRIED_GROUPS.value(), NEARLY_ALL * rowsSeen)
                 && groups.isHashed()) {
             passesRows = true;
             drain(Groups::states, next);

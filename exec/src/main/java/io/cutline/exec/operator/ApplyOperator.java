@@ -6,6 +6,7 @@ import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
@@ -26,7 +27,7 @@ import java.util.stream.LongStream;
  * values are then halved, until each is run by itself. Only such a run can fail the query, and a few dozen find the one that does.
  */
 public final class ApplyOperator implements Sink {
-    private static final int MOST_ROWS_AT_ONCE = 1 << 16;
+    private static final Knob MOST_ROWS_AT_ONCE = new Knob("apply_operator.most_rows_at_once", 1 << 16, 2);
 
     /** Its runs finish their sinks. */
     public interface Subquery {
@@ -68,7 +69,7 @@ public final class ApplyOperator implements Sink {
         waitingRows += rows.rows();
         // The rows are copied once, and their values again.
         boolean fits = waitingMemory.trySet(waitingMemory.used() + 3 * rows.sizeInBytes());
-        if (!fits || waitingRows >= Math.min(rowsDone, MOST_ROWS_AT_ONCE)) {
+        if (!fits || waitingRows >= Math.min(rowsDone, MOST_ROWS_AT_ONCE.value())) {
             runRound();
         }
         return out.wanted();

@@ -7,6 +7,7 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.WindowCall;
 import io.cutline.core.expr.aggregate.Accumulator;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ final class FrameAggregate {
     private static final int FAN_OUT = 8;
 
     /** The values that {@code array_agg} may gather for one batch, unless one frame has more. */
-    private static final int MOST_GATHERED = 1 << 15;
+    private static final Knob MOST_GATHERED = new Knob("frame_aggregate.most_gathered", 1 << 15, 2);
 
     private final AggregateCall call;
     private final WindowCall.Frame frame;
@@ -64,7 +65,7 @@ final class FrameAggregate {
                 gathered += IntStream.range(0, WindowRows.RANGES_PER_FRAME)
                         .map(i -> ranges[2 * i + 1] - ranges[2 * i])
                         .sum();
-                if (gathered > MOST_GATHERED && row > from) {
+                if (gathered > MOST_GATHERED.value() && row > from) {
                     return row;
                 }
             }

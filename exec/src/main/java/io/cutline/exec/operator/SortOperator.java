@@ -4,6 +4,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.expr.RowOrder;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.value.AbbreviatedKeys;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.plan.physical.Step;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ import org.apache.lucene.util.IntroSorter;
  */
 final class SortOperator extends Operator {
     private static final int COMPARISONS_PER_CHECKPOINT = 1 << 14;
-    private static final int RADIX_SORTED_ROWS = 256;
+    private static final Knob RADIX_SORTED_ROWS = new Knob("sort_operator.radix_sorted_rows", 256, 2);
 
     private final Step.Sort step;
     private final Context context;
@@ -184,7 +185,7 @@ final class SortOperator extends Operator {
                     Ranking.this.swap(i, j);
                 }
             };
-            if (keys.length < RADIX_SORTED_ROWS) {
+            if (keys.length < RADIX_SORTED_ROWS.value()) {
                 sorter.sort(0, keys.length);
                 return;
             }

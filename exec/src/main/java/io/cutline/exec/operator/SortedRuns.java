@@ -4,6 +4,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.RowOrder;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.spill.Spill;
 import io.cutline.exec.spill.SpillFile;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Sorted runs on disk, and their merge. */
 final class SortedRuns implements AutoCloseable {
-    private static final int MOST_MERGED = 64;
+    private static final Knob MOST_MERGED = new Knob("sorted_runs.most_merged", 64, 2);
     private static final long MOST_MERGED_BYTES = 16L * Batch.TARGET_BYTES;
 
     private final Step.Sort step;
@@ -49,7 +50,7 @@ final class SortedRuns implements AutoCloseable {
     /** Hands on the rows that the sort keeps, in order. */
     void mergeInto(Sink sink) {
         long widest = runs.stream().mapToLong(SpillRun::largestBlockBytes).max().orElse(0);
-        int atOnce = Math.clamp(MOST_MERGED_BYTES / Math.max(1, widest), 2, MOST_MERGED);
+        int atOnce = Math.clamp(MOST_MERGED_BYTES / Math.max(1, widest), 2, MOST_MERGED.value());
         while (runs.size() > atOnce) {
             merge(atOnce, newRun());
         }

@@ -6,6 +6,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.knob.Chance;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
 import io.cutline.plan.algebra.Lists;
@@ -30,10 +31,10 @@ import java.util.stream.Stream;
 final class IndexJoinTask extends NumbersTask {
 
     /** Fewer keys are soon sent as they are. */
-    private static final int MANY_KEYS = 20_000;
+    private static final Knob MANY_KEYS = new Knob("index_join_task.many_keys", 20_000, 4);
 
     /** To look even one key up in more, a node must first read their whole column, for seconds. */
-    private static final long MANY_DOCUMENTS = 10_000_000;
+    private static final Knob MANY_DOCUMENTS = new Knob("index_join_task.many_documents", 10_000_000, 16);
 
     private final List<IndexJoin> joins;
     private final IndexJoin driver;
@@ -203,7 +204,7 @@ final class IndexJoinTask extends NumbersTask {
 
     @Override
     boolean isWorthAnotherReplica(List<Readers.Position> declined) {
-        return joins.stream().anyMatch(join -> join.size() > MANY_KEYS)
-                || declined.stream().mapToLong(Readers.Position::documents).sum() > MANY_DOCUMENTS;
+        return joins.stream().anyMatch(join -> join.size() > MANY_KEYS.value())
+                || declined.stream().mapToLong(Readers.Position::documents).sum() > MANY_DOCUMENTS.value();
     }
 }

@@ -1,12 +1,14 @@
 package io.cutline.exec.task;
 
+import io.cutline.core.knob.Knob;
+
 /**
  * Guesses how many places of a join to read at once. A range counts only if all its result fits in a page, and some keys have
  * thousands of times the rows of others. Thread-safe.
  */
 final class PlaceRanges {
     /** For a first try at a join whose rows all leave the node. */
-    private static final int FIRST_STREAMED = 8192;
+    private static final Knob FIRST_STREAMED = new Knob("place_ranges.first_streamed", 8192, 2);
 
     private static final int RANGES_PER_PAGE = 3;
     private static final int MOST_GROWTH = 8;
@@ -19,7 +21,7 @@ final class PlaceRanges {
 
     /** Where the next range should end. */
     synchronized int next(int from, int end, boolean streams) {
-        long count = atOnce > 0 ? atOnce : streams ? FIRST_STREAMED : end;
+        long count = atOnce > 0 ? atOnce : streams ? FIRST_STREAMED.value() : end;
         if (from < overflowedAt) {
             count = Math.min(count, Math.ceilDiv(overflowedAt - from, SHRINKING));
         }

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.ShardReader;
@@ -27,11 +28,11 @@ import java.util.stream.IntStream;
 /** The origin's part in a join by numbers: which numbers pass a filter, and their values. */
 final class SelectTask extends NumbersTask {
     /** The keys of fewer are soon sent as they are. */
-    private static final long MANY_DOCUMENTS = 500_000;
+    private static final Knob MANY_DOCUMENTS = new Knob("select_task.many_documents", 500_000, 16);
     /** To fetch fewer numbers is not worth a second thread. */
-    private static final long MANY_FETCHED = 2048;
+    private static final Knob MANY_FETCHED = new Knob("select_task.many_fetched", 2048, 4);
 
-    private static final long SLICE_DOCUMENTS = 500_000;
+    private static final Knob SLICE_DOCUMENTS = new Knob("select_task.slice_documents", 500_000, 16);
 
     private final ByNumbers asked;
     private final List<Selection> selections = new ArrayList<>();
@@ -59,7 +60,7 @@ final class SelectTask extends NumbersTask {
                     request.fetched(), set -> set.extent().name().shard());
             readEach(
                     Lists.map(shards, shard -> new ShardBatch(List.of(shard))),
-                    fetch.size() > MANY_FETCHED || fetch.keys().isPresent(),
+                    fetch.size() > MANY_FETCHED.value() || fetch.keys().isPresent(),
                     one -> fetch.keys()
                             .map(keys -> scanner.find(one.getFirst(), keys))
                             .orElseGet(
@@ -97,7 +98,7 @@ final class SelectTask extends NumbersTask {
     /** The shards of a slice share the rows of their values, so there are no more slices than can run at once. */
     private List<ShardBatch> slices(List<Readers.Position> shards) {
         long documents = shards.stream().mapToLong(Readers.Position::documents).sum();
-        int count = Math.clamp(documents / SLICE_DOCUMENTS, 1, cpu.cores());
+        int count = Math.clamp(documents / SLICE_DOCUMENTS.value(), 1, cpu.cores());
         return shards.stream()
                 .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(shards.size(), count))))
                 .map(ShardBatch::new)
@@ -180,6 +181,6 @@ final class SelectTask extends NumbersTask {
 
     @Override
     boolean isWorthAnotherReplica(List<Readers.Position> shards) {
-        return shards.getFirst().documents() * fragment.fragment().target().shards() > MANY_DOCUMENTS;
+        return shards.getFirst().documents() * fragment.fragment().target().shards() > MANY_DOCUMENTS.value();
     }
 }

@@ -1,6 +1,7 @@
 package io.cutline.exec.task;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
 import io.cutline.plan.algebra.Lists;
@@ -11,7 +12,7 @@ import java.util.List;
 
 /** Shards that one thread scans together, for one key batch, into one set of operators. */
 record ShardBatch(List<Readers.Position> shards) {
-    private static final long MOST_DOCUMENTS = 2_500_000;
+    private static final Knob MOST_DOCUMENTS = new Knob("shard_batch.most_documents", 2_500_000, 32);
 
     /**
      * @param rest what remains of these shards, as a slice of its own
@@ -24,7 +25,7 @@ record ShardBatch(List<Readers.Position> shards) {
      * halves, and so on.
      */
     static List<ShardBatch> of(List<Readers.Position> positions, int leastSlices) {
-        return of(positions, leastSlices, MOST_DOCUMENTS);
+        return of(positions, leastSlices, MOST_DOCUMENTS.value());
     }
 
     /** @param mostOfOneGroup the documents beyond which a group is cut */
@@ -92,7 +93,7 @@ record ShardBatch(List<Readers.Position> shards) {
         if (!slices.isEmpty() && slices.getLast().batch() == batch()) {
             ShardBatch both = new ShardBatch(new ArrayList<>(slices.getLast().shards()));
             both.shards().addAll(shards);
-            if (both.fits(mostShards, MOST_DOCUMENTS)) {
+            if (both.fits(mostShards, MOST_DOCUMENTS.value())) {
                 slices.set(slices.size() - 1, both);
                 return;
             }

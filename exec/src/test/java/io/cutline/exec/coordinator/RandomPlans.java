@@ -175,6 +175,28 @@ public record RandomPlans(RandomGenerator random, List<String> indices, boolean 
                         joined, List.of(new Expr.Ref(column, joined.types().get(column))));
     }
 
+    /** A join that gives each pair at once, without its keys. So it can go by numbers, and cannot start over. */
+    public Plan export(Plan.Join.Kind kind, int percent) {
+        int key = onKeywords ? 0 : 1;
+        Expr some = Exprs.compare(Op.LT, new Expr.Ref(2, Type.BIGINT), new Expr.Literal(Type.BIGINT, percent - 5L));
+        Plan joined = new Plan.Join(
+                kind,
+                new Plan.Scan(indices.get(1), COLUMNS, some, List.of(key, 2)),
+                scanOf(indices.getFirst(), List.of(key, 2, 3)),
+                List.of(new Plan.Join.Key(0, 0, false)),
+                Expr.TRUE);
+        return new Plan.Project(
+                joined,
+                Stream.of(1, 3, 4)
+                        .<Expr>map(column -> new Expr.Ref(column, joined.types().get(column)))
+                        .toList());
+    }
+
+    public Plan sorted(Plan input) {
+        Expr none = new Expr.Literal(Type.BIGINT, null);
+        return new Plan.Sort(input, totalOrder(input), none, none);
+    }
+
     private Plan scanOf(String index, List<Integer> output) {
         return new Plan.Scan(index, COLUMNS, someFilter(), output);
     }

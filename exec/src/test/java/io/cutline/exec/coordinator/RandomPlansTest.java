@@ -276,8 +276,13 @@ public class RandomPlansTest {
 
     private static Reference load(TestCluster cluster, RandomPlans random, int cap, int leastGroups)
             throws IOException {
+        return load(cluster, random, cap, leastGroups, SIZES);
+    }
+
+    static Reference load(TestCluster cluster, RandomPlans random, int cap, int leastGroups, Map<String, Integer> sizes)
+            throws IOException {
         Map<String, List<List<Object>>> data = new HashMap<>();
-        for (var size : SIZES.entrySet()) {
+        for (var size : sizes.entrySet()) {
             data.put(size.getKey(), random.rows(size.getValue()));
             cluster.create(size.getKey(), RandomPlans.MAPPING, leastGroups + data.size() % 3, cap);
             cluster.load(size.getKey(), data.get(size.getKey()));

@@ -10,6 +10,7 @@ import io.cutline.core.knob.Chance;
 import io.cutline.core.knob.Tuning;
 import io.cutline.exec.Execution;
 import io.cutline.exec.spill.Spill;
+import io.cutline.exec.task.ScanRequest;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import io.cutline.shard.ProjectionMode;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -41,6 +43,10 @@ class RepeatedWorkTest {
 
     private void load(String index, int rows, IntUnaryOperator key) throws IOException {
         cluster.create(index, Plans.MAPPING, 3, 65_000, group -> List.of(TestCluster.NODES.get(group)));
+        fill(index, rows, key);
+    }
+
+    private void fill(String index, int rows, IntUnaryOperator key) throws IOException {
         cluster.load(
                 index,
                 IntStream.range(0, rows)
@@ -58,6 +64,50 @@ class RepeatedWorkTest {
             cluster.awaitIdle();
         } finally {
             cluster.close();
+        }
+    }
+
+    @Test
+    void aTaskThatCannotBeResumedReadsAllThatWasDeclined() throws IOException {
+        start(TestCluster.settings(4_000).withTaskRows(600));
+        // One node has all the orders and nothing else, so a task gets their pages one after another.
+        String holder = TestCluster.NODES.getFirst();
+        cluster.create("orders", Plans.MAPPING, 1, 65_000, _ -> List.of(holder));
+        cluster.create("suppliers", Plans.MAPPING, 2, 65_000, group -> List.of(TestCluster.NODES.get(1 + group)));
+        fill("suppliers", 2_000, number -> number);
+        fill("orders", 30_000, number -> number % 2_000);
+        Plan plan = new Plan.Project(
+                join(Kind.LEFT, scan("suppliers", 2_000), scan("orders", 30_000)),
+                List.of(new Expr.Ref(1, Type.INTEGER), new Expr.Ref(3, Type.INTEGER)));
+        // Declines first make the join divide. They begin again once a task has had a page, and asks for its next.
+        AtomicBoolean divided = new AtomicBoolean();
+        AtomicBoolean midway = new AtomicBoolean();
+        cluster.network.watchRequests((node, request) -> {
+            if (request instanceof JoinTask) {
+                divided.set(true);
+            } else if (divided.get()
+                    && node.equals(holder)
+                    && request instanceof ScanRequest scan
+                    && scan.cursors().stream().anyMatch(cursor -> cursor.batch() > 0)) {
+                midway.set(true);
+            }
+        });
+        Tuning tuning = Tuning.of(
+                Map.of(),
+                chance ->
+                        chance == Chance.FULL_CHUNK || (chance == Chance.DECLINE && (!divided.get() || midway.get())));
+        try (var _ = Tuning.apply(tuning);
+                Execution execution = cluster.start("n3", plan)) {
+            List<List<Object>> rows = TestCluster.rows(execution);
+            assertThat(rows.size()).isEqualTo(30_000);
+            assertThat(rows.stream()
+                            .filter(row -> row.get(1) instanceof Long order
+                                    && row.get(0).equals(order % 2_000))
+                            .distinct()
+                            .count())
+                    .isEqualTo(30_000);
+            assertThat(String.join("\n", execution.analysis()))
+                    .contains("Task 2 of", "Some of orders was joined by its keys");
         }
     }
 

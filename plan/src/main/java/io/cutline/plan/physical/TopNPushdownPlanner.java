@@ -3,6 +3,7 @@ package io.cutline.plan.physical;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.knob.Chance;
 import io.cutline.plan.logical.Plan;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -70,7 +71,9 @@ final class TopNPushdownPlanner {
 
     private Pipeline plan(Lineage lineage, TopNPushdownCosts costs, Step.Sort step, Pipeline whole) {
         List<TopNPushdown.Try> tries =
-                alwaysBloom && !costs.keys().isEmpty() ? List.of(costs.bloomFiltered()) : costs.tries();
+                (alwaysBloom || Chance.SIFTING.isForced()) && !costs.keys().isEmpty()
+                        ? List.of(costs.bloomFiltered())
+                        : costs.tries();
         if (tries.isEmpty()) {
             return whole;
         }

@@ -2,6 +2,7 @@ package io.cutline.shard.scan;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.Reservation;
 import io.cutline.shard.ScanSpec;
@@ -37,7 +38,7 @@ import java.util.stream.LongStream;
 /** A scan and its joins, by a join index. */
 final class IndexedJoin implements JoinScanner {
     /** The shards' parts list the rows that pass a condition on text, if those are no more than this and one in {@link #ROWS_PER_LISTED}. */
-    private static final int FEW_ROWS = 1 << 16;
+    private static final Knob FEW_ROWS = new Knob("indexed_join.few_rows", 1 << 16, 2);
 
     private static final int ROWS_PER_LISTED = 32;
     private static final int BYTES_PER_LISTED = 32;
@@ -219,7 +220,7 @@ final class IndexedJoin implements JoinScanner {
                     Arrays.stream(rows, 0, count)
                             .forEach(row ->
                                     names.add(RowName.of(member, slice.part().seqNo(row))));
-                    return listed[0] <= FEW_ROWS + all / ROWS_PER_LISTED;
+                    return listed[0] <= FEW_ROWS.value() + all / ROWS_PER_LISTED;
                 });
                 if (!few) {
                     return null;

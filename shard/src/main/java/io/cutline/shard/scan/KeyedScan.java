@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Reservation;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
@@ -26,7 +27,7 @@ final class KeyedScan {
     private static final int BYTES_PER_SOUGHT_KEY = 48;
 
     /** A list has no more than the cap on terms. */
-    private static final int MOST_FILTERED_KEYS = 1 << 20;
+    private static final Knob MOST_FILTERED_KEYS = new Knob("keyed_scan.most_filtered_keys", 1 << 20, 16);
 
     private final CodeCondition keys;
     private final SlabQuery query;
@@ -70,7 +71,8 @@ final class KeyedScan {
             boolean names = switch (coded) {
                 case InList list -> !list.negated() && list.values().keepsPlaces() == givesPlaces;
                 // It comes after the lists, which cost less.
-                case InBloomFilter bits -> best == null && !givesPlaces && bits.capacity() <= MOST_FILTERED_KEYS;
+                case InBloomFilter bits ->
+                    best == null && !givesPlaces && bits.capacity() <= MOST_FILTERED_KEYS.value();
                 default -> false;
             };
             if (names) {

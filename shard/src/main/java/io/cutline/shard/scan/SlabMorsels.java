@@ -3,6 +3,7 @@ package io.cutline.shard.scan;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.Reservation;
 import io.cutline.shard.Scanner;
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
 /** A join's work on some slabs. Small slabs share a morsel, and a large one is divided by its slots. */
 final class SlabMorsels implements Morsels {
     /** Fewer rows do not repay another thread, nor another set of operators. */
-    private static final long LEAST_ROWS = 1 << 16;
+    private static final Knob LEAST_ROWS = new Knob("slab_morsels.least_rows", 1 << 16, 64);
 
     private static final int MOST_MORSELS = 32;
 
@@ -67,7 +68,7 @@ final class SlabMorsels implements Morsels {
         long[] rows = all.stream()
                 .mapToLong(work -> work.wanted().rowsIn(work.slab()))
                 .toArray();
-        long target = Math.max(LEAST_ROWS, Arrays.stream(rows).sum() / MOST_MORSELS);
+        long target = Math.max(LEAST_ROWS.value(), Arrays.stream(rows).sum() / MOST_MORSELS);
         long filled = target;
         for (int i = 0; i < rows.length; i++) {
             SlabScan.Work work = all.get(i);

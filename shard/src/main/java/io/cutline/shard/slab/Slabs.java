@@ -1,5 +1,6 @@
 package io.cutline.shard.slab;
 
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.ColumnCache;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ public final class Slabs implements AutoCloseable {
     private static final int ROWS_MERGED_PER_ROUND = 1 << 18;
 
     /** An alias costs a scan about as much as a few dozen rows do, so a key with more stays where it is. */
-    private static final int MOST_ROWS_OF_MOVED_KEY = 256;
+    private static final Knob MOST_ROWS_OF_MOVED_KEY = new Knob("slabs.most_rows_of_moved_key", 256, 2);
 
     private static final int SLOTS_AT_ONCE = 4096;
     private static final long PAUSE_NANOS = 500_000;
@@ -476,7 +477,7 @@ public final class Slabs implements AutoCloseable {
         long most = followedBytes() + cache.budgetBytes() / MOVED_SHARE;
         for (int number = 0; number < count(); number++) {
             Run run = slabs.get(number).run();
-            IntPredicate small = slot -> run.startOf(slot + 1) - run.startOf(slot) <= MOST_ROWS_OF_MOVED_KEY;
+            IntPredicate small = slot -> run.startOf(slot + 1) - run.startOf(slot) <= MOST_ROWS_OF_MOVED_KEY.value();
             int end = homes.setClaimed(number, false) ? homes.slots(number).base() : 0;
             for (int from = 0; from < end; from += SLOTS_AT_ONCE) {
                 checkpoint.run();

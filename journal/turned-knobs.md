@@ -1,0 +1,27 @@
+# Reaching with a few rows what takes millions
+
+**The problem.** Some 40,000 random queries missed bugs 101, 102 and 111. Their paths begin at millions of rows, after a decline in mid-stream, or when memory is short.
+
+**The choice.** A `Knob` is a threshold that a test's seed may shrink, and a `Chance` an event that it may force. `TunedPlansTest` runs random plans so on four
+nodes in one process, and compares order too. `StrainedTest` does it for the SQL cases and `RandomSequences`, on three real nodes beside PostgreSQL. Both have fixed
+seeds, and take others:
+
+```sh
+bin/test -Dquick -pl exec -am -Dtest=TunedPlansTest -Dknobs.seed=100 -Dknobs.seeds=50
+```
+
+A seed fixes the data, the plans, the knobs and how often each chance comes. Which page meets it still depends on the threads.
+
+**Turning the knobs was not enough.** Each row is a run of `TunedPlansTest` with the three fixes taken out.
+
+| change | found | why |
+| --- | --- | --- |
+| Knobs and chances on 400 rows | none | A shortage was forced only above a query's assured memory, and the sorted results had a dozen rows |
+| Any growth may fail; whole sorts; 1,500 rows | 111 | |
+| Joins whose keys are not read again, eight runs each, under seeds that decline one page in three | 101, by seeds 9, 18, 23 and 24 | A join must be declined before it divides, and then served and declined again within a task |
+| A chance that the planner sifts a top-N | 102, by seeds 48 and 55 | On small indices it never pays. Seeds that force shortages missed it, since candidates that spill are dropped |
+
+**What is left.** The planner's limits, the thresholds of merges and of numbering, and failovers are not turned. Nor does the fault check run so.
+
+**A lead that was no bug.** `KeyInOrder` clears a mask by its last row, and was thought to lose rows at the border of two shards. But a run is sorted by sequence
+number first, and then by shard, so no such border exists. `JoinIndexTest.oneKeyIsReadInOrderAPageAtATime` resumes pages of one key over two shards.
