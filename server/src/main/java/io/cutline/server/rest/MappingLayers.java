@@ -4,6 +4,8 @@ import static io.cutline.server.rest.IndexDefinition.isObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Mapping;
 import io.cutline.server.http.Json;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,7 +40,7 @@ record MappingLayers(boolean legacy) {
             return below;
         } else if (below instanceof ObjectNode lower && above instanceof ObjectNode own && !isObject(own)) {
             if (legacy) {
-                withDefaults(own, lower.path("type").equals(own.get("type")) ? lower : lower.retain("meta", "fields"));
+                withDefaults(own, optionsFor(own, lower));
             } else if (lower.has("meta")) {
                 own.putIfAbsent("meta", lower.get("meta"));
             }
@@ -58,8 +60,37 @@ record MappingLayers(boolean legacy) {
                 .forEach(rule -> byName.merge(
                         rule.fieldNames().next(),
                         rule,
-                        (first, second) -> legacy ? withDefaults(first, second) : second));
+                        (first, second) -> legacy ? legacyRule(second, first) : second));
         return Json.MAPPER.createArrayNode().addAll(byName.values());
+    }
+
+    private static JsonNode legacyRule(JsonNode below, JsonNode above) {
+        if (below.elements().next() instanceof ObjectNode lower
+                && lower.get("mapping") instanceof ObjectNode options
+                && above.elements().next().get("mapping") instanceof ObjectNode own) {
+            lower.set("mapping", optionsFor(own, options));
+        }
+        return withDefaults(above, below);
+    }
+
+    /** A field of another type gets only the options that it takes. With any other no index could be made, and sinks would drop their writes. */
+    private static ObjectNode optionsFor(ObjectNode own, ObjectNode lower) {
+        if (own.has("type") && !own.get("type").equals(lower.get("type"))) {
+            ObjectNode bare = own.deepCopy().retain("type", "scaling_factor", "format");
+            lower.properties()
+                    .removeIf(option ->
+                            !isField(Json.object().<ObjectNode>setAll(bare).set(option.getKey(), option.getValue())));
+        }
+        return lower;
+    }
+
+    private static boolean isField(JsonNode definition) {
+        try {
+            MappingJson.parse(Json.object().set("properties", Json.object().set("field", definition)), Mapping.EMPTY);
+            return true;
+        } catch (CutlineException _) {
+            return false;
+        }
     }
 
     private static boolean areRules(JsonNode list) {
