@@ -38,6 +38,9 @@ final class Reconfigurer {
     private CompletableFuture<Long> settledInVersion = CompletableFuture.completedFuture(0L);
     private long transferFromNanos = System.nanoTime();
 
+    /** Null until this replica first tries to start its group. */
+    private CompletableFuture<Void> aliasesKnown;
+
     Reconfigurer(OpenReplica replica, ReplicaCommands orders, ReplicaManager.Context context) {
         this.replica = replica;
         this.raft = replica.raft();
@@ -62,7 +65,7 @@ final class Reconfigurer {
                 // It may lack writes, and a move would delete the replicas that have them.
                 postponeTransfer(Peer.SETTLING);
             } else if (!group.started()) {
-                settle(group, group.settledOn(group.target()));
+                start(group);
             } else if (group.moving() || !Set.copyOf(status.members()).equals(Set.copyOf(group.target()))) {
                 move(group, status);
             } else if (learnersHaveMoved(group, status.term())) {
@@ -92,6 +95,24 @@ final class Reconfigurer {
             }
         } catch (CutlineException e) {
             LOG.info("Could not hand over group {}: {}", group.id(), e.getMessage());
+        }
+    }
+
+    /** An index opens once all its groups have started. A node that had not heard of it would then leave its writes out of its aliases. */
+    private void start(GroupInfo group) throws InterruptedException {
+        ClusterState state = context.metadata().state();
+        if (aliasesKnown == null) {
+            boolean isFirstOfAliased = state.indices().values().stream()
+                    .anyMatch(index -> !index.aliases().isEmpty()
+                            && index.groups().getFirst().id().equals(group.id()));
+            aliasesKnown = isFirstOfAliased
+                    ? context.metadata().spreadToLeased(state.version())
+                    : CompletableFuture.completedFuture(null);
+        }
+        if (aliasesKnown.isDone()) {
+            settle(group, group.settledOn(group.target()));
+        } else {
+            orders.await(aliasesKnown.copy(), group);
         }
     }
 
