@@ -59,6 +59,11 @@ record SearchMeanings(String name, String mappings, List<String> values, List<St
                                 "'10.0.0.1' '::ffff:10.0.0.1' '0:0:0:0:0000:FFFF:0a00:0001' '::10.0.0.1' '::ffff:a00:0' '10.0.0.2'")
                         .asking("{'term': {'f': '10.0.0.1'}}")
                         .asking("{'terms': {'f': ['10.0.0.0', '10.0.0.2']}}"),
+                of("any-case", "'wildcard'", "'Ärger' 'ärger' 'ÄRGER'")
+                        .asking("{'term': {'f': {'value': 'ärger', 'case_insensitive': true}}}")
+                        .asking("{'prefix': {'f': {'value': 'ärg', 'case_insensitive': true}}}")
+                        .asking("{'wildcard': {'f': {'value': 'ä*', 'case_insensitive': true}}}"),
+                ordered(),
                 dynamic("month", "'2024-03'"),
                 dynamic("comma", "'2024-03-01T10:00:00,123Z'"),
                 dynamic("region", "'2024-03-01T10:00:00Europe/Paris'"),
@@ -68,6 +73,23 @@ record SearchMeanings(String name, String mappings, List<String> values, List<St
     private static SearchMeanings of(String name, String type, String values) {
         return new SearchMeanings(
                 name, "{'properties': {'f': {'type': " + type + "}}}", words(values), new ArrayList<>());
+    }
+
+    /** One bucket has no number to be ordered by. */
+    private static SearchMeanings ordered() {
+        SearchMeanings buckets = of(
+                "ordered",
+                "'object', 'properties': {'k': {'type': 'keyword'}, 'n': {'type': 'long'}}",
+                "{'k':'a','n':1} {'k':'b'} {'k':'c','n':-2}");
+        for (String by : words("min:m max:m avg:m sum:m stats:m.min stats:m.max stats:m.avg")) {
+            for (String way : words("asc desc")) {
+                List<String> metric = List.of(by.split(":", -1));
+                buckets.searching("""
+                        {'size': 0, 'aggs': {'a': {'terms': {'field': 'f.k', 'size': 2, 'order': {'%s': '%s'}},
+                          'aggs': {'m': {'%s': {'field': 'f.n'}}}}}}""".formatted(metric.getLast(), way, metric.getFirst()));
+            }
+        }
+        return buckets;
     }
 
     private static SearchMeanings dynamic(String name, String value) {

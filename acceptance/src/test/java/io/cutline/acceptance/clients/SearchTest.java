@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
 import org.opensearch.client.opensearch._types.FieldValue;
@@ -108,6 +110,7 @@ class SearchTest {
             /_template/unheard                            | {'index_patterns': 'unheard', 'settings': {'hidden': true}}    | [hidden]
             /twin-0/_delete_by_query?preference=_shards:0 | {'query': {'match_none': {}}}                                  | [preference]
             /twin-0/_delete_by_query                      | {'query': {'match_none': {}}, 'size': 1}                       | [max_docs]
+            /twin-0/_delete_by_query                      | {'query': {'match_none': {}}, 'size': 2, '_source': false}     | [max_docs]
             /twin-*/_search?expand_wildcards=open,none    | {}                                                             | [expand_wildcards]
             /twin-0/_search                               | {'query': {'prefix': {'k': {'value': 'a', 'rewrite': 'top_terms_1'}}}} | rewrite
             """)
@@ -268,5 +271,111 @@ class SearchTest {
         RestClient.Response refused = rest.post("/twin-0/_search", json(search));
         assertThat(refused.body()).contains(reason);
         assertThat(refused.status()).isEqualTo(400);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            overruled-1 | 'scaled_float', 'scaling_factor': 100          | 'double'     | 'double'
+            overruled-2 | 'keyword', 'ignore_above': 5                   | 'long'       | 'long'
+            overruled-3 | 'keyword', 'null_value': 'none'                | 'long'       | 'long'
+            overruled-4 | 'date', 'format': 'epoch_second'               | 'date_nanos' | 'date_nanos', 'format': 'epoch_second'
+            """)
+    void anotherTypeKeepsOnlyTheLegacyDefaultsThatItTakes(String index, String lower, String upper, String kept) {
+        String template = """
+                {'index_patterns': '%1$s', 'order': %2$d, 'mappings': {'properties': {'listed': {'type': %3$s}},
+                  'dynamic_templates': [{'same': {'match': 'found', 'mapping': {'type': %3$s}}}]}}""";
+        rest.put("/_template/lower-" + index, json(template.formatted(index, 0, lower)))
+                .require();
+        rest.put("/_template/upper-" + index, json(template.formatted(index, 1, upper)))
+                .require();
+        rest.put("/" + index + "/_doc/1", json("{'listed': 1, 'found': 1}")).require();
+        assertThat(rest.get("/" + index + "/_mapping").require().findPath("properties"))
+                .extracting(JsonNode::toString)
+                .hasSize(2)
+                .containsOnly(json("{'type': " + kept + "}").replace(" ", ""));
+    }
+
+    @Test
+    void theVersionOfTheHighLevelClientsCreateMeansAbsent() {
+        rest.put("/made-once", "{}").require();
+        assertThat(Stream.of(
+                                "_create/1?",
+                                "_create/1?",
+                                "_doc/2?op_type=create&version_type=internal&",
+                                "_doc/1?",
+                                "_create/3?version_type=external&")
+                        .map(path -> rest.put("/made-once/" + path + "version=-4", "{}")
+                                .status()))
+                .containsExactly(201, 409, 201, 400, 400);
+        String bulk = "{'create': {'_id': '4', 'version': -4}}\n{}\n{'index': {'_id': '4', 'version': -4}}\n{}\n";
+        assertThat(rest.post("/made-once/_bulk", json(bulk)).require().findValuesAsText("status"))
+                .containsExactly("201", "400");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "typo-*",
+                "twin-0,typo-*",
+                "twin-*,-typo*",
+                "twin-*,-twin-0",
+                "twin-*,-twin-*",
+                "twin-0,typo",
+                "typo"
+            })
+    void namesThatMustMatchFailAsInOpenSearch(String names) {
+        for (String endpoint : List.of("_count", "_search")) {
+            String path = "/" + names + "/" + endpoint + "?allow_no_indices=false&ignore_unavailable=true";
+            assertThat(rest.get(path).status())
+                    .as(path)
+                    .isEqualTo(openSearch.rest().get(path).status());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'preference': '_shards:0'                                            | 400
+            'expand_wildcards': ['closed']                                       | 400
+            'allow_no_indices': false                                            | 404
+            'preference': 17, 'expand_wildcards': ['open', 'hidden'], 'ignore_throttled': true | 200
+            """)
+    void aHeaderIsHonouredOrRefused(String options, String status) {
+        String lines = json("{'index': 'twin-0,typo-*', " + options + "}\n{}\n{}\n{}\n");
+        assertThat(rest.post("/twin-0/_msearch", lines).require().get("responses"))
+                .extracting(answer -> answer.get("status").asText())
+                .containsExactly(status, "200");
+    }
+
+    @Test
+    void aSearchOfNoIndexStillNeedsItsCut() {
+        assertThat(rest.get("/typo-*/_search?cut=nosuch").body()).contains("no cut is named [nosuch]");
+    }
+
+    @Test
+    void aCountWithoutAQueryIsOfThePresent() {
+        rest.put("/counted-1", "{}").require();
+        rest.put("/counted-2", "{}").require();
+        rest.put("/counted-2/_doc/1", "{}").require();
+        int written = 0;
+        for (int round = 0; round < 5; round++) {
+            for (String path : List.of(
+                    "/counted-1,typo/_count?ignore_unavailable=true",
+                    "/counted-*,-counted-2/_count",
+                    "/counted-1/_count?explain_cut")) {
+                rest.put("/counted-1/_doc/" + ++written, "{}").require();
+                assertThat(rest.get(path).require().get("count").asInt())
+                        .as(path)
+                        .isEqualTo(written);
+            }
+        }
+    }
+
+    @Test
+    void aSearchOfAnUnmappedFieldFailsAlone() {
+        rest.put("/no-colour", json("{'mappings': {'dynamic': false}}")).require();
+        String lines = json("{}\n{}\n{}\n{'query': {'term': {'colour': 'red'}}}\n");
+        assertThat(rest.post("/no-colour/_msearch", lines).require().get("responses"))
+                .extracting(answer -> answer.get("status").asInt())
+                .containsExactly(200, 400);
     }
 }

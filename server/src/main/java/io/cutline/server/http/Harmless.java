@@ -15,6 +15,10 @@ public final class Harmless {
     private static final String ANY = "(?s).*";
     private static final String FLAG = "|true|false";
 
+    /** No index is closed or hidden. */
+    private static final Row WILDCARDS =
+            row("expand_wildcards", "((closed|hidden),){0,2}(open|all)(,(open|all|closed|hidden)){0,3}");
+
     /** The parameters that any request may carry. Clients send most of them unasked. */
     public static final Harmless OF_ANY_REQUEST = new Harmless(
             // How an answer is laid out, and how long OpenSearch waits for its own parts.
@@ -24,8 +28,10 @@ public final class Harmless {
             row("pipeline", "|_none"),
             row("require_alias|include_type_name|include_defaults|flat_settings|ignore_unavailable", "false"),
             row("local|ignore_throttled|allow_no_indices", "true|false"),
-            // No index is closed or hidden.
-            row("expand_wildcards", "((closed|hidden),){0,2}(open|all)(,(open|all|closed|hidden)){0,3}"));
+            WILDCARDS);
+
+    /** Those of them that a header of an {@code _msearch} may have too. */
+    public static final Harmless OF_A_HEADER = new Harmless(row("ignore_throttled", "true|false"), WILDCARDS);
 
     /** How OpenSearch should go about a read. */
     public static final Harmless OF_A_READ = new Harmless(

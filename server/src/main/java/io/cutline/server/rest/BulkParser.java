@@ -135,7 +135,9 @@ final class BulkParser {
                 throw ErrorCode.BAD_REQUEST.error(action.label(), " must be followed by a line with a document");
             }
             return new BulkItem.Valid(
-                    action, header.index, action.toWrite(Optional.ofNullable(header.id), source, header.conditions()));
+                    action,
+                    header.index,
+                    action.toWrite(Optional.ofNullable(header.id), source, header.conditions(action)));
         } catch (CutlineException e) {
             return new BulkItem.Invalid(
                     action, header.index, header.id, new WriteResult.Failed(e.code(), e.getMessage()));
@@ -210,10 +212,10 @@ final class BulkParser {
             }
         }
 
-        Conditions conditions() {
+        Conditions conditions(Action action) {
             return conditions.isEmpty()
                     ? Conditions.NONE
-                    : Conditions.of(key -> Optional.ofNullable(conditions.get(key)));
+                    : Conditions.of(action, key -> Optional.ofNullable(conditions.get(key)));
         }
 
         private void set(String key, String value) {

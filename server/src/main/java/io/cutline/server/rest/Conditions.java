@@ -13,16 +13,21 @@ record Conditions(Optional<Write.Expected> expected, Optional<Write.External> ex
     static final String VERSION = "version";
     static final String VERSION_TYPE = "version_type";
 
+    /** The version that OpenSearch's high-level client sends with every create. */
+    private static final String IF_ABSENT = "-4";
+
     static final Conditions NONE = new Conditions(Optional.empty(), Optional.empty());
 
     /** @param given looks up a parameter of a request, or a key of a bulk's action */
-    static Conditions of(Function<String, Optional<String>> given) {
+    static Conditions of(Action action, Function<String, Optional<String>> given) {
         Optional<Long> seqNo = given.apply(IF_SEQ_NO).map(text -> count(IF_SEQ_NO, text));
         Optional<Long> term = given.apply(IF_TERM).map(text -> count(IF_TERM, text));
         if (seqNo.isPresent() != term.isPresent()) {
             throw ErrorCode.BAD_REQUEST.error("if_seq_no and if_primary_term must be given together");
         }
-        Optional<Write.External> external = external(given.apply(VERSION), given.apply(VERSION_TYPE));
+        Optional<String> version =
+                given.apply(VERSION).filter(text -> action != Action.CREATE || !text.equals(IF_ABSENT));
+        Optional<Write.External> external = external(version, given.apply(VERSION_TYPE));
         if (seqNo.isPresent() && external.isPresent()) {
             throw ErrorCode.BAD_REQUEST.error("if_seq_no cannot be used with a version");
         }

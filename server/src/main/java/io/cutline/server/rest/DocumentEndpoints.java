@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
 import io.cutline.cluster.data.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -12,6 +13,7 @@ import io.cutline.core.cpu.Effort;
 import io.cutline.cut.CutService;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
@@ -34,7 +36,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One document at a time, and counting and refreshing. */
@@ -103,7 +107,7 @@ public final class DocumentEndpoints {
     private Reply write(Action action, Request request) {
         boolean refresh = Refresh.isAskedFor(request);
         Write write = action.toWrite(
-                Optional.ofNullable(request.segment("id")), request.body(), Conditions.of(request::param));
+                Optional.ofNullable(request.segment("id")), request.body(), Conditions.of(action, request::param));
         IndexInfo index = targets.withNewFields(
                 request,
                 targets.resolve(request, request.segment("index"), _ -> WriteTargets.createsIndex(write)),
@@ -318,23 +322,44 @@ public final class DocumentEndpoints {
         });
     }
 
+    /** As a search's names, but of the present and of any number of indices. An index's own name needs only the write lease. */
     private List<IndexInfo> named(Request request) {
-        String names = Objects.requireNonNullElse(request.segment("index"), "_all");
+        String given = Objects.requireNonNullElse(request.segment("index"), "_all");
+        List<String> names = List.of((given.equals("_all") ? "*" : given).split(",", -1));
+        boolean mustMatch = request.param("allow_no_indices").equals(Optional.of("false"));
+        Supplier<ClusterState> present = Suppliers.memoize(() -> catalog.sync().join());
         Map<String, IndexInfo> indices = new LinkedHashMap<>();
-        for (String name : (names.equals("_all") ? "*" : names).split(",", -1)) {
-            named(request, name).forEach(index -> indices.put(index.name(), index));
+        for (String name : names) {
+            boolean takesAway = name.startsWith("-") && !name.equals(names.getFirst());
+            List<IndexInfo> found = takesAway || name.contains("*")
+                    ? Targets.matching(name.substring(takesAway ? 1 : 0), present.get(), request.caller())
+                    : named(request, name);
+            if (mustMatch && found.isEmpty() && name.contains("*")) {
+                throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]");
+            }
+            found.forEach(index -> indices.compute(index.name(), (_, _) -> takesAway ? null : index));
+        }
+        if (mustMatch && indices.isEmpty()) {
+            throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", given, "]");
         }
         return List.copyOf(indices.values());
     }
 
     private List<IndexInfo> named(Request request, String name) {
-        if (name.contains("*")) {
-            return Targets.matching(name, catalog.sync().join(), request.caller());
-        }
         request.caller().require(Right.READ, name);
         List<String> members = membersOf(name);
         members.forEach(member -> request.caller().requireBehind(name, Right.READ, member));
-        return members.stream().map(member -> readable(request, member)).toList();
+        List<IndexInfo> found = new ArrayList<>();
+        for (String member : members) {
+            try {
+                found.add(readable(request, member));
+            } catch (CompletionException e) {
+                if (CutlineException.of(e).code() != ErrorCode.INDEX_NOT_FOUND || !request.flag("ignore_unavailable")) {
+                    throw e;
+                }
+            }
+        }
+        return found;
     }
 
     /** The indices of an alias, or else the name itself. */

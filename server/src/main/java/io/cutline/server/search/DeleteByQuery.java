@@ -24,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
@@ -77,7 +78,10 @@ final class DeleteByQuery {
         if (!body.has("query")) {
             throw ErrorCode.BAD_REQUEST.error("a _delete_by_query needs a [query]");
         }
-        if (body.has("size") && !body.has("_source")) {
+        batchSize = body.whole("scroll_size", 1000, 1, 10_000);
+        // OpenSearch's high-level client repeats the size of a batch like this. Any other may be meant as a limit.
+        body.oneOf("_source", "false");
+        if (body.has("size") && !(body.has("_source") && body.required("size").equals(Long.toString(batchSize)))) {
             throw Options.unsupported(
                     "[size]", "give [max_docs] for a limit, or [scroll_size] for the size of a batch");
         }
@@ -89,9 +93,6 @@ final class DeleteByQuery {
         boolean proceeds = body.oneOf("conflicts", "abort", "proceed").equals("proceed");
         deleter = new Deleter(this::write, this::pause, proceeds);
         mostDocuments = body.whole("max_docs", Long.MAX_VALUE, 1, Long.MAX_VALUE);
-        // OpenSearch's high-level client sends these two. Its [size] is that of a batch, and no limit.
-        body.oneOf("_source", "false");
-        batchSize = body.whole("scroll_size", body.whole("size", 1000, 1, 10_000), 1, 10_000);
         perSecond = Objects.requireNonNullElse(
                 Doubles.tryParse(body.text("requests_per_second").orElse("-1")), 0.0);
         if (perSecond != -1 && !(perSecond >= 0.001 && perSecond <= 1e12)) {
@@ -108,6 +109,9 @@ final class DeleteByQuery {
 
     /** Throws only if nothing has been sent. */
     void run() {
+        // A count waits for writes that were answered with an error and are still undecided. A cut does not.
+        CompletableFuture.allOf(targets.indices().stream().map(documents::count).toArray(CompletableFuture<?>[]::new))
+                .join();
         Step step = new Step(matches, this::add, this::send);
         Iterator<Step> once = (targets.indices().isEmpty() ? List.<Step>of() : List.of(step)).iterator();
         try {

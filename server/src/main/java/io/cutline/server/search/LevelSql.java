@@ -83,20 +83,27 @@ record LevelSql(Level level, Targets targets, List<Sql> conditions, List<Optiona
     }
 
     private Sql sortKey(Bucketing.Order order) {
-        Sql value = switch (order.by()) {
-            case "_key" -> key(level.path().size() - 1);
-            case "_count" -> Sql.of("count(*)");
+        return switch (order.by()) {
+            case "_key" -> sorted(key(level.path().size() - 1), order, false);
+            case "_count" -> sorted(Sql.of("count(*)"), order, false);
             default ->
                 level.metrics().stream()
                         .flatMap(metric -> metric.figures().stream()
                                 .filter(figure -> List.of(order.by(), order.by() + ".value")
                                         .contains(metric.name() + "." + figure))
-                                .map(figure -> aggregate(metric, figure)))
+                                .map(figure -> sorted(
+                                        aggregate(metric, figure),
+                                        order,
+                                        metric.putsEmptyFirst(figure, order.descending()))))
                         .findFirst()
                         .orElseThrow(() -> ErrorCode.BAD_REQUEST.error(
                                 "[", level.name(), "] has no metric [", order.by(), "] to order by"));
         };
-        return Sql.of(order.descending() ? "? DESC NULLS LAST" : "?", value);
+    }
+
+    private static Sql sorted(Sql value, Bucketing.Order order, boolean nullsFirst) {
+        return Sql.of(
+                nullsFirst ? "? NULLS FIRST" : "? NULLS LAST", Sql.of(order.descending() ? "? DESC" : "?", value));
     }
 
     /** For a FROM clause, with its WHERE. */

@@ -61,6 +61,11 @@ record Metric(String name, String kind, Input input, Optional<Dates> dates) {
         };
     }
 
+    /** To OpenSearch, the least of no values is above all others, and the greatest below. */
+    boolean putsEmptyFirst(String figure, boolean descending) {
+        return (kind.equals("stats") ? figure : kind).equals(descending ? "min" : "max");
+    }
+
     /** @param values gives its figures in turn, or nulls for a bucket without documents */
     void write(JsonGenerator json, Supplier<Object> values) throws IOException {
         for (String figure : figures()) {

@@ -3,6 +3,7 @@ package io.cutline.server.search;
 import com.google.common.base.Stopwatch;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.Glob;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.cut.Cut;
@@ -143,20 +144,48 @@ final class Reading implements AutoCloseable {
         checkpoint.run();
     }
 
-    Targets targets(String names, boolean mayBeMissing) {
-        Targets targets =
-                Targets.in(catalog, state -> new Targets(names, mayBeMissing, request.caller(), state, askedCut()));
+    Targets targets(String names, boolean mayBeMissing, boolean mayBeNone) {
+        Targets targets = Targets.in(catalog, state -> {
+            Targets found = new Targets(names, mayBeMissing, request.caller(), state, askedCut());
+            if (!mayBeNone) {
+                requireMatches(names, found, state);
+            }
+            return found;
+        });
         if (targets.indices().isEmpty() && askedCut().matches("[0-9]+")) {
             // No statement will read the cut, and so show that it had indices of these names.
             try (CutLease lease = cuts.recall(Long.parseLong(askedCut())).join()) {
                 check(targets, lease.cut());
             }
         }
-        if (targets.indices().isEmpty() && request.param("allow_no_indices").equals(Optional.of("false"))) {
+        if (targets.indices().isEmpty()
+                && NamedCut.isName(askedCut())
+                && NamedCut.readyAs(askedCut(), catalog.state()).isEmpty()) {
+            throw NamedCut.notFound(askedCut());
+        }
+        if (targets.indices().isEmpty() && !mayBeNone) {
             throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", names, "]");
         }
         unchecked.add(targets);
         return targets;
+    }
+
+    /** Each pattern must match some index, be it one that is taken away. */
+    private void requireMatches(String names, Targets found, ClusterState state) {
+        List<String> called = found.indices().stream()
+                .flatMap(index -> found.namesOf(index).stream())
+                .toList();
+        for (String name : names.split(",", -1)) {
+            String pattern = name.replaceFirst("^-", "");
+            boolean mayBeOfThePresent = name.startsWith("-") || !NamedCut.isName(askedCut());
+            if (name.contains("*")
+                    && called.stream().noneMatch(each -> Glob.matches(pattern, each))
+                    && (!mayBeOfThePresent
+                            || Targets.matching(pattern, state, request.caller())
+                                    .isEmpty())) {
+                throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", pattern, "]");
+            }
+        }
     }
 
     private String askedCut() {

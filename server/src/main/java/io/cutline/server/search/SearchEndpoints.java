@@ -8,6 +8,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.CutService;
 import io.cutline.net.state.Catalog;
+import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -31,6 +32,8 @@ import java.util.stream.Stream;
 /** {@code _search}, {@code _msearch}, {@code _count} with a query, and {@code _delete_by_query}. */
 public final class SearchEndpoints {
     private static final String MAY_BE_MISSING = "ignore_unavailable";
+    private static final String MAY_BE_NONE = "allow_no_indices";
+    private static final String WILDCARDS = "expand_wildcards";
     private static final String TOTAL_AS_NUMBER = "rest_total_hits_as_int";
     private static final int MAX_SEARCHES = 100;
 
@@ -94,7 +97,11 @@ public final class SearchEndpoints {
     }
 
     private static Targets targets(Reading reading, Request request) {
-        return reading.compute(() -> reading.targets(names(request), request.flag(MAY_BE_MISSING)));
+        return reading.compute(() -> reading.targets(names(request), request.flag(MAY_BE_MISSING), mayBeNone(request)));
+    }
+
+    private static boolean mayBeNone(Request request) {
+        return request.param(MAY_BE_NONE).isEmpty() || request.flag(MAY_BE_NONE);
     }
 
     private static ObjectNode bodyWith(List<String> params, Request request) {
@@ -172,13 +179,14 @@ public final class SearchEndpoints {
         boolean ofAll = body.isEmpty() || body.get("query").equals(Json.object().set("match_all", Json.object()));
         if (ofAll
                 && Stream.of("cut", "explain_cut")
-                        .allMatch(name -> request.param(name).isEmpty())
-                && !request.flag(MAY_BE_MISSING)
-                && !names(request).contains(",-")) {
+                        .allMatch(name -> request.param(name).isEmpty())) {
             return countNow.answer(request);
         }
         body.put("size", 0).put("track_total_hits", true);
         return answer(request, reading -> {
+            if (ofAll) {
+                preferThePresent(reading, request);
+            }
             Search search = search(reading, targets(reading, request), body, request);
             reading.run(search);
             return json -> {
@@ -253,28 +261,35 @@ public final class SearchEndpoints {
     }
 
     private static Targets targets(Reading reading, Request request, ObjectNode line) {
-        Options header = Options.of(
-                line.deepCopy().without(WITHOUT_EFFECT),
+        ObjectNode given = line.deepCopy();
+        if (given.path(WILDCARDS).isArray()) {
+            given.put(WILDCARDS, String.join(",", Json.texts(given.get(WILDCARDS), WILDCARDS)));
+        }
+        Options header = new Options(given);
+        Json.allowOnly(
+                Harmless.OF_A_HEADER.strip(Harmless.OF_A_READ.strip(given)),
                 "a search's header",
                 "index",
                 MAY_BE_MISSING,
-                "allow_no_indices",
-                "expand_wildcards",
-                "ignore_throttled");
-        header.oneOf("allow_no_indices", "true");
+                MAY_BE_NONE);
         List<String> names = Json.texts(header.get("index"), "index");
         return reading.compute(() -> reading.targets(
                 names.isEmpty() ? names(request) : String.join(",", names),
-                header.flag(MAY_BE_MISSING, request.flag(MAY_BE_MISSING))));
+                header.flag(MAY_BE_MISSING, request.flag(MAY_BE_MISSING)),
+                header.flag(MAY_BE_NONE, mayBeNone(request))));
+    }
+
+    private static void preferThePresent(Reading reading, Request request) {
+        if (request.param("freshness").isEmpty()) {
+            reading.set("cutline.freshness", "latest");
+        }
     }
 
     private Reply delete(Request request) {
         boolean refresh = Refresh.isAskedFor(request);
         ObjectNode body = bodyWith(DeleteByQuery.PARAMS, request);
         return Reading.of(catalog, cuts, sessions, request, reading -> {
-            if (request.param("freshness").isEmpty()) {
-                reading.set("cutline.freshness", "latest");
-            }
+            preferThePresent(reading, request);
             Targets targets = targets(reading, request);
             DeleteByQuery deletion =
                     reading.compute(() -> new DeleteByQuery(reading, targets, body, documents, request.caller()));
