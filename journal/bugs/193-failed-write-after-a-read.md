@@ -6,9 +6,9 @@
 
 **Cause.** The entry was in the leader's log. Later writes queue behind it, but reads did not.
 
-**Fix.** A leader answers no `GET` or `_count` while an expired write is undecided.
+**Fix.** A leader answers no `GET` or `_count` while an expired write is undecided. A `_delete_by_query` counts its indices before it takes its cut, and so waits too.
 
-**Test.** `ResendSimulationTest.aReadWaitsForAFailedWriteThatIsStillInTheLog`.
+**Test.** `ResendSimulationTest.aReadWaitsForAFailedWriteThatIsStillInTheLog`. Only the script covers the deletion.
 
 **Cost.** Those reads fail on a hung disk, once a write has. It needs wire level 8.
 

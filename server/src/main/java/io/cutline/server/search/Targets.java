@@ -238,7 +238,7 @@ public final class Targets {
 
     /** A document is taken to lack a field that its index does not map, but only where the mapping makes sure of that. */
     void use(String field) {
-        if (!fieldsChecked.add(field)) {
+        if (fieldsChecked.contains(field)) {
             return;
         }
         note(field);
@@ -248,6 +248,7 @@ public final class Targets {
                     "the field [" + field + "]", "name one that is mapped, _id, _index, _shard or _seq_no");
         }
         indices.stream().filter(index -> index.mapping().mayHoldUnmapped(field)).forEach(index -> refuse(field, index));
+        fieldsChecked.add(field);
     }
 
     private static void refuse(String field, IndexInfo index) {
