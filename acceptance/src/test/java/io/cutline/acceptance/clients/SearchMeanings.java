@@ -64,6 +64,13 @@ record SearchMeanings(String name, String mappings, List<String> values, List<St
                         .asking("{'prefix': {'f': {'value': 'ärg', 'case_insensitive': true}}}")
                         .asking("{'wildcard': {'f': {'value': 'ä*', 'case_insensitive': true}}}"),
                 ordered(),
+                halfHours("calendar_interval"),
+                of(
+                                "ordered-addresses",
+                                "'ip'",
+                                "'10.0.0.1' '9.0.0.1' '10.0.0.12' '10.0.0.2' '::1' '2001:db8::1' '2001:db8:1::' '2001:db8::a:1' 'fe80::'")
+                        .aggregating("terms", ", 'order': {'_key': 'asc'}")
+                        .aggregating("terms", ", 'order': {'_key': 'desc'}, 'size': 5"),
                 dynamic("month", "'2024-03'"),
                 dynamic("comma", "'2024-03-01T10:00:00,123Z'"),
                 dynamic("region", "'2024-03-01T10:00:00Europe/Paris'"),
@@ -73,6 +80,27 @@ record SearchMeanings(String name, String mappings, List<String> values, List<St
     private static SearchMeanings of(String name, String type, String values) {
         return new SearchMeanings(
                 name, "{'properties': {'f': {'type': " + type + "}}}", words(values), new ArrayList<>());
+    }
+
+    /** Those that still get another answer than OpenSearch's. */
+    static Stream<SearchMeanings> unlike() {
+        return Stream.of(
+                halfHours("fixed_interval"),
+                of("empty-number", "'long', 'null_value': 7", "'' null 1").asking("{'term': {'f': 7}}"),
+                of("tied-addresses", "'ip'", "'10.0.0.1' '9.0.0.1'").aggregating("terms", ""),
+                of("spelled-addresses", "'ip'", "'2001:DB8::1' '2001:db8:0::1'").aggregating("cardinality", ""));
+    }
+
+    /** The clocks go back by half an hour, and later forward. */
+    private static SearchMeanings halfHours(String interval) {
+        String hourly = ", '" + interval + "': '1h', 'time_zone': 'Australia/Lord_Howe'";
+        return of(
+                        "half-hours-" + interval,
+                        "'date'",
+                        "'2024-04-06T13:10Z' '2024-04-06T14:40Z' '2024-04-06T15:10Z' '2024-04-06T15:40Z'"
+                                + " '2024-10-05T15:10Z' '2024-10-05T15:40Z' '2024-10-05T16:10Z'")
+                .aggregating("date_histogram", hourly)
+                .aggregating("date_histogram", hourly + ", 'min_doc_count': 1");
     }
 
     /** One bucket has no number to be ordered by. */

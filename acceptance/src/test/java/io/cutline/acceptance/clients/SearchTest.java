@@ -72,6 +72,15 @@ class SearchTest {
         assertThat(meanings.differences(rest, openSearch.rest())).isEmpty();
     }
 
+    /** Once one is fixed, move it to {@link SearchMeanings#all}. */
+    @ParameterizedTest
+    @MethodSource("io.cutline.acceptance.clients.SearchMeanings#unlike")
+    void expectedToFailTheseMeanWhatTheyDoInOpenSearch(SearchMeanings meanings) {
+        assertThat(meanings.differences(rest, openSearch.rest()))
+                .isNotEmpty()
+                .allMatch(each -> each.contains(", but got "));
+    }
+
     @ParameterizedTest
     @CsvSource({"_template, layered-old", "_index_template, layered-new"})
     void mappingsAreLaidOverTemplatesAsInOpenSearch(String endpoint, String index) {

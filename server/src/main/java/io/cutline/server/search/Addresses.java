@@ -10,6 +10,22 @@ import java.util.List;
 final class Addresses {
     private Addresses() {}
 
+    /** A text that sorts as the address does: all its groups, each with four digits. */
+    static Sql sortKey(Sql address) {
+        Sql groups = Sql.of(
+                "CASE WHEN strpos(?, ':') = 0 THEN '0:0:0:0:0:ffff:' || ?"
+                        + " ELSE replace(lower(btrim(?, '[]')), '::', ':' || repeat('0:', 8 - regexp_count(?, ':'))) END",
+                address,
+                address,
+                address,
+                address);
+        return Sql.of(
+                "regexp_replace('0000' || regexp_replace(?, '[:.]', ':0000', 'g'), ?, ?, 'g')",
+                groups,
+                Sql.text("[0-9a-f]*([0-9a-f]{4})"),
+                Sql.text("\\1"));
+    }
+
     static Sql isAnyOf(Field field, List<String> terms) {
         List<String> spellings = new ArrayList<>(terms);
         for (String term : terms) {

@@ -150,11 +150,27 @@ record DateBuckets(
         Sql shifted = shift.isZero() ? value : Sql.of("(? - ?)", value, interval(shift));
         Sql start = unit.map(known -> Sql.of("date_trunc(?, ?, ?)", Sql.text(known.label()), shifted, zone))
                 .orElseGet(() -> Sql.of("date_bin(?, ?, timestamp '1970-01-01', ?)", interval(length), shifted, zone));
+        if (mayStartInMidHour()) {
+            start = Sql.of("date_trunc('hour', ?, ?)", start, zone);
+        }
         return shift.isZero() ? start : Sql.of("(? + ?)", start, interval(shift));
+    }
+
+    /** After clocks change by part of an hour, the rest of that hour belongs to the one before. So its start is truncated again. */
+    private boolean mayStartInMidHour() {
+        return unit.equals(Optional.of(CalendarUnit.HOUR))
+                && dates.text().zone().getRules().getTransitions().stream()
+                        .anyMatch(change -> change.toEpochSecond() > 0
+                                && change.getDuration().toMinutesPart() != 0);
     }
 
     /** As {@link #keyOf}. */
     private long keyAt(long micros) {
+        long start = startAt(micros);
+        return mayStartInMidHour() ? startAt(start) : start;
+    }
+
+    private long startAt(long micros) {
         ZonedDateTime time =
                 Dates.instantOf(micros).minus(offset).atZone(dates.text().zone());
         ZonedDateTime start = unit.map(known -> known.startOf(time)).orElseGet(() -> {
