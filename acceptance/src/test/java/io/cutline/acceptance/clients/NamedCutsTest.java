@@ -224,4 +224,21 @@ class NamedCutsTest {
     void refuses(String request, String body, int status, String reason) {
         assertRefused(send(request, body), status, reason);
     }
+
+    @Test
+    void aRecentCutThatIsNamedKnowsOfAnIndexThatWasDeletedSince() {
+        create("bygone-1", "");
+        create("bygone-2", "");
+        String id = send("GET /bygone-*/_search?freshness=latest", "")
+                .require()
+                .at("/cut/id")
+                .asText();
+        send("DELETE /bygone-1", "").require();
+        send("PUT /_cuts/bygones", "{'indices': ['bygone-*'], 'cut': '" + id + "'}")
+                .require();
+
+        RestClient.Response search = send("GET /bygone-*/_search?cut=bygones", "");
+        send("DELETE /_cuts/bygones", "").require();
+        assertRefused(search, 409, "does not cover");
+    }
 }

@@ -6,6 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.CutChange;
+import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.shard.Shard;
@@ -48,6 +49,11 @@ final class ClusterPinHost implements PinHost {
                         (_, hold) -> CompletableFuture.supplyAsync(
                                 () -> new Verdict(hold.shards().stream().allMatch(shard -> secureHere(hold, shard))),
                                 Thread.ofPlatform().name("secure-hold").daemon()::start));
+    }
+
+    @Override
+    public FormerNames formerNames() {
+        return node.catalog().formerNames();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.cutline.cut.named;
 
+import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutCatalog;
@@ -7,6 +8,7 @@ import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.CutChange;
+import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.NamedCut;
 import io.cutline.shard.Write;
@@ -15,8 +17,10 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -62,15 +66,15 @@ final class Naming {
 
     CompletableFuture<NamedCut> ofThePresent() {
         Cuts.Wanted latest = CutCatalog.toCopy(indices);
-        return listWhile(() ->
-                steps.log(indices, begun.pin(), Step.HOLD).thenCompose(_ -> holding(cuts.acquire(latest), this::fix)));
+        return listWhile(() -> steps.log(indices, begun.pin(), Step.HOLD)
+                .thenCompose(_ -> holding(cuts.acquire(latest), lease -> fix(lease, List::of))));
     }
 
     CompletableFuture<NamedCut> ofEarlier(long cutId) {
         return holding(cuts.recall(cutId), lease -> {
             indices.forEach(lease.cut()::seqNos);
             return listWhile(() -> Steps.all(indices.stream().map(index -> holdAt(lease.cut(), index)))
-                    .thenCompose(_ -> fix(lease)));
+                    .thenCompose(_ -> fix(lease, () -> renamedSince(lease.cut()))));
         });
     }
 
@@ -103,10 +107,10 @@ final class Naming {
     }
 
     /** The cut is still wanted after every hold was logged. So any release comes after those, and no pin is fixed after a release. */
-    private CompletableFuture<NamedCut> fix(CutLease lease) {
+    private CompletableFuture<NamedCut> fix(CutLease lease, Supplier<List<FormerNames.Former>> renamed) {
         return host.sync().thenCompose(state -> {
             CutChange.stillWanted(begun, state);
-            NamedCut made = describe(lease, state);
+            NamedCut made = describe(lease, state, renamed.get());
             return Steps.all(indices.stream().map(index -> fix(made, index, state)))
                     .thenApply(_ -> made);
         });
@@ -128,12 +132,28 @@ final class Naming {
                         index.groupOf(shard).firstShard() == shard ? label : ""));
     }
 
+    /** The latest change first. Throws if one was to an index of the cut. */
+    private List<FormerNames.Former> renamedSince(Cut cut) {
+        FormerNames names = host.formerNames();
+        return names.since(cut.metadataVersion())
+                .filter(_ -> names.hasSeen(cut.metadataVersion(), cut.indices().keySet()))
+                .filter(all -> all.stream()
+                        .noneMatch(former ->
+                                indices.stream().anyMatch(index -> index.uuid().equals(former.index()))))
+                .orElseThrow(
+                        () -> ErrorCode.CUT_DOES_NOT_COVER.error("an alias may have changed since cut ", cut.id()));
+    }
+
     /** @param state from after the cut, so it has every field that the cut's rows were parsed for */
-    private NamedCut describe(CutLease lease, ClusterState state) {
+    private NamedCut describe(CutLease lease, ClusterState state, List<FormerNames.Former> renamed) {
         Cut cut = lease.cut();
-        Set<String> outside = state.indices().values().stream()
-                .filter(index -> begun.covered(index).isEmpty())
-                .flatMap(index -> index.aliases().keySet().stream())
+        Map<String, List<String>> names = new TreeMap<>(Maps.transformValues(
+                state.indices(), index -> List.copyOf(index.aliases().keySet())));
+        renamed.forEach(former -> names.put(
+                former.names().getFirst(), former.names().stream().skip(1).toList()));
+        Set<String> own = indices.stream().map(IndexInfo::name).collect(Collectors.toSet());
+        Set<String> outside = Maps.filterKeys(names, name -> !own.contains(name)).values().stream()
+                .flatMap(List::stream)
                 .collect(Collectors.toSet());
         List<NamedCut.Covered> covered = indices.stream()
                 .map(then -> covered(state.requireIndex(then.name()), cut, outside))
@@ -146,7 +166,7 @@ final class Naming {
                         cut.metadataVersion(),
                         clock.millis() - lease.ageMillis(),
                         covered)
-                .withNamesIn(state);
+                .withEveryIndex(names);
     }
 
     private static NamedCut.Covered covered(IndexInfo index, Cut cut, Set<String> aliasesOfOthers) {

@@ -2,6 +2,7 @@ package io.cutline.cut.named;
 
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.CutChange;
+import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.shard.ShardPins;
@@ -14,6 +15,8 @@ import java.util.function.IntFunction;
 /** The metadata and the groups, as one node reaches them. A step that fails may still take effect, at any later time. */
 interface PinHost {
     ClusterState state();
+
+    FormerNames formerNames();
 
     /** A state with every change that was acknowledged before the call. */
     CompletableFuture<ClusterState> sync();

@@ -12,6 +12,7 @@ import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.CutChange;
+import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
@@ -157,6 +158,11 @@ final class PinWorld {
                 }
                 return effect.get();
             });
+        }
+
+        @Override
+        public FormerNames formerNames() {
+            return new FormerNames();
         }
 
         @Override

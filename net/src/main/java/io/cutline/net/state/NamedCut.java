@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -154,9 +153,7 @@ public record NamedCut(
         return new NamedCut(name, pin, other, cutId, metadataVersion, takenMillis, indices, everyIndex);
     }
 
-    public NamedCut withNamesIn(ClusterState state) {
-        Map<String, List<String>> all = new TreeMap<>(Maps.transformValues(
-                state.indices(), index -> List.copyOf(index.aliases().keySet())));
+    public NamedCut withEveryIndex(Map<String, List<String>> all) {
         return new NamedCut(name, pin, status, cutId, metadataVersion, takenMillis, indices, all);
     }
 

@@ -112,8 +112,12 @@ class TargetsTest {
                 1,
                 0,
                 logs.stream().map(log -> new NamedCut.Covered(log, List.of())).toList());
-        ClusterState now =
-                then.withIndex(index("logs-3")).withNamedCuts(List.of(keptNames ? cut.withNamesIn(then) : cut));
+        ClusterState now = then.withIndex(index("logs-3"))
+                .withNamedCuts(List.of(
+                        keptNames
+                                ? cut.withEveryIndex(
+                                        Map.of("logs-1", List.of("hold"), "logs-2", List.of(), "mail", List.of("hold")))
+                                : cut));
         Supplier<Targets> targets = () -> new Targets(names, false, Caller.UNRESTRICTED, now, "then");
 
         if (outcome.startsWith("[")) {
