@@ -387,4 +387,17 @@ class SearchTest {
                 .extracting(answer -> answer.get("status").asInt())
                 .containsExactly(200, 400);
     }
+
+    @Test
+    void theDefaultsOfTheHighLevelClientsGetsAskForTheWholeSource() {
+        rest.put("/got-whole", "{}").require();
+        rest.put("/got-whole/_doc/1", json("{'n': 1}")).require();
+        String docs = """
+                {'docs': [{'_id': '1', 'routing': null, 'stored_fields': null, 'version': -3, 'version_type': 'internal', '_source': null}]}""";
+        assertThat(rest.post("/got-whole/_mget", json(docs))
+                        .require()
+                        .at("/docs/0/_source/n")
+                        .asInt())
+                .isOne();
+    }
 }

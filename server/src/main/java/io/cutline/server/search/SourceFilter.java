@@ -58,8 +58,8 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
     }
 
     private static SourceFilter of(JsonNode source) {
-        if (source.isBoolean()) {
-            return new SourceFilter(source.asBoolean(), List.of(), List.of());
+        if (source.isBoolean() || source.isNull()) {
+            return new SourceFilter(source.asBoolean(true), List.of(), List.of());
         } else if (!source.isObject()) {
             return new SourceFilter(true, Json.texts(source, "_source"), List.of());
         }
