@@ -13,6 +13,8 @@ Beginning each term at zero was the first design. But a `Lineage` tells two lead
 
 **The test.** `ResendSimulationTest.theTimesOfEntriesAdvanceNoFasterThanTimeWhateverTheWallClocksDo`.
 
+The planted bug `skip-log-on-start` knew old entries by their wall time, and now goes by their term.
+
 **The cost.** Tombstones last a twentieth longer, and up to 20 s more for each change of leader.
 
 **What is left.** During an upgrade, a lead that goes to a node of the older build adds up to 20 s. Tombstones have a minute to spare, but none beyond a longer `gc_deletes`.

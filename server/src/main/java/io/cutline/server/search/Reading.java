@@ -272,7 +272,7 @@ final class Reading implements AutoCloseable {
         boolean mayHaveMoreFields = taken.postedVersion() == 0 && taken.name().isEmpty() && targets.missesAField();
         ClusterState state =
                 mayHaveMoreFields ? catalog.sync().join() : CutCatalog.after(taken, catalog, CompletableFuture::join);
-        boolean hasOwnNames = NamedCut.isName(askedCut());
+        boolean hasOwnNames = NamedCut.isName(askedCut()) || targets.areNamedSoIn(taken, state);
         if (!targets.holdAt(taken, state) || !(hasOwnNames || targets.wereNamedSoAt(taken, catalog.formerNames()))) {
             throw new Outdated();
         }

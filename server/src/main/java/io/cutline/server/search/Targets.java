@@ -13,6 +13,7 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.NamedCut;
+import io.cutline.plan.algebra.Lists;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -176,6 +177,19 @@ public final class Targets {
                                 .since(cut.metadataVersion())
                                 .filter(all -> all.stream().noneMatch(this::differsBy))
                                 .isPresent());
+    }
+
+    /** The same, by the names that a named cut has kept. It was asked for by its id. */
+    boolean areNamedSoIn(Cut cut, ClusterState state) {
+        return cut.name()
+                .flatMap(name -> NamedCut.withPin(name.pin(), state))
+                .map(named -> new NamesOfThen(named, state))
+                .filter(NamesOfThen::areAllKnown)
+                .filter(then ->
+                        Set.copyOf(then.select(this::wants)).equals(Set.copyOf(Lists.map(indices, IndexInfo::name))))
+                .filter(then -> !readsAliases
+                        || indices.stream().allMatch(index -> then.of(index).equals(namesOf(index))))
+                .isPresent();
     }
 
     private boolean differsBy(FormerNames.Former former) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.cutline.core.access.Caller;
 import io.cutline.core.data.Mapping;
 import io.cutline.cut.Cut;
+import io.cutline.cut.named.NamedLease;
 import io.cutline.net.state.AliasWrites;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
@@ -14,6 +15,7 @@ import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.NamedCut;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -142,5 +144,25 @@ class TargetsTest {
 
         assertThat(new Targets("logs-*,-hold", true, Caller.UNRESTRICTED, after).wereNamedSoAt(between, former))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"live, true", "other, false"})
+    void aNamedCutVouchesForNamesAtItsId(String aliasThen, boolean holds) {
+        IndexInfo log = index("logs-1", "live");
+        var named = new NamedCut(
+                        "then",
+                        new UUID(4, 4),
+                        NamedCut.Status.READY,
+                        1,
+                        1,
+                        0,
+                        List.of(new NamedCut.Covered(log, List.of(aliasThen))))
+                .withEveryIndex(Map.of("logs-1", List.of(aliasThen)));
+        ClusterState now = ClusterState.EMPTY.withIndex(log).withNamedCuts(List.of(named));
+        Cut cut = NamedLease.on(named, now, InstantSource.system()).cut();
+
+        assertThat(new Targets("live", false, Caller.UNRESTRICTED, now).areNamedSoIn(cut, now))
+                .isEqualTo(holds);
     }
 }

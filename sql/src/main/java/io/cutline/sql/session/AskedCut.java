@@ -63,8 +63,9 @@ record AskedCut(String text) {
             ClusterState state = host.catalog().state();
             return state.namedCuts().stream()
                     .filter(cut -> cut.isReady() && cut.cutId() == id && gone.code() == ErrorCode.CUT_DOES_NOT_COVER)
-                    .max(Comparator.comparing(cut -> indices.stream()
-                            .allMatch(index -> cut.covered(index).isPresent())))
+                    .max(Comparator.comparing((NamedCut cut) -> indices.stream()
+                                    .allMatch(index -> cut.covered(index).isPresent()))
+                            .thenComparingInt(cut -> cut.indices().size()))
                     .map(cut -> NamedLease.on(cut, state, host.clock()))
                     .orElseThrow(() -> gone);
         }
