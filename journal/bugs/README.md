@@ -188,15 +188,82 @@ Every wait has an end, and a query keeps its cut while it waits.
 
 - 101: [A large join repeated or lost rows](101-drained-inner-scan.md)
 - 102: [A join with LIMIT gave rows twice](102-second-try-repeats-rows.md)
+- 103: [A node with a new cut and an old mapping deleted what it should have spared](103-cut-ahead-of-its-mapping.md)
+- 104: ["Delete March in New York" deleted February](104-months-without-a-zone.md)
+- 105: [A subquery read an inner field for an outer table's column](105-field-captures-outer-column.md)
+- 106: [Searches matched what OpenSearch spares](106-searches-that-meant-something-else.md)
+- 107: [Layered templates lost their `dynamic_templates`](107-layered-dynamic-templates.md)
+- 108: [Pages at one cut lost the hits of an index](108-pages-lose-an-index.md)
+- 109: [A cursor gave the rows of a later cut](109-cursor-at-a-later-cut.md)
+- 110: [A name had two meanings in one transaction, or at one named cut](110-name-with-two-meanings.md)
 - 111: [A sorted input lost its order](111-sorted-input.md)
+- 112: [A woken node answered 404 for a name that exists](112-woken-node-says-404.md)
+- 113: [A histogram in CET had no summer time](113-histogram-in-cet.md)
+- 114: [Settings were taken and ignored, and rare statements differed](114-settings-taken-and-ignored.md)
+- 121: [A request that had failed was applied over later ones](121-late-requests.md)
+- 122: [A deletion that its client gave up removed the next index of that name](122-abandoned-delete.md)
+- 123: [A late message ended a move, and the only replica was dropped](123-late-settle.md)
 - 124: [A backup could not be restored if a nested field had `dynamic`](124-backup-of-nested-rule.md)
+- 125: [A backup's mapping was older than its cut](125-backup-older-than-its-cut.md)
 - 126: [Deleting one snapshot freed the files of the others](126-empty-listing.md)
+- 127: [Beside a drain, a new index acknowledged writes on one disk](127-drain-and-one-disk.md)
+- 128: [A replaced process at the same address went on acknowledging writes](128-two-processes-at-one-address.md)
+- 129: [`import` skipped documents of a shrunk index, and brought back deleted ones](129-import-skips-or-revives-documents.md)
+- 130: [`load` doubled, dropped or changed rows, and exited with 0](130-load-doubles-drops-or-changes-rows.md)
+- 131: [One bad byte in a single node's metadata ended the cluster](131-flaw-in-only-metadata.md)
+- 132: [An unreadable sector was never taken for damage](132-unreadable-sector.md)
 - 133: [One document closed its index for good](133-one-document-closes-its-index.md)
+- 134: [Salvage dropped sound segments and logged writes](134-salvage-drops-sound-writes.md)
+- 135: [The only copies of some writes were deleted](135-given-up-replicas-deleted.md)
+- 136: [A restored replica passed for empty](136-restored-replica-passes-for-empty.md)
+- 137: [Two changes of history at once ended or split the cluster](137-two-changes-of-history-at-once.md)
+- 138: [Steps of a wall clock ended tombstones early](138-clock-steps-end-tombstones.md)
 - 139: [A folder's failed sync was taken for success](139-failed-sync-of-a-folder.md)
+- 140: [Snapshots and backups lost views, the order of columns, digits and line breaks](140-copies-lose-views-and-details.md)
 - 151: [A filter on a nested field ended nodes, and again at every start](151-nested-rows-end-nodes.md)
 - 152: [One `_mget`, or two filtered `GET`s, ended a node](152-source-filters-end-a-node.md)
+- 153: [Thirty empty indices ended nodes, and again at every start](153-large-mappings.md)
 - 154: [All values of two bytes had one hash](154-two-byte-values.md)
+- 155: [One index's flush, aliases or refused documents stopped others' work](155-one-index-stops-others.md)
+- 156: [A red index kept sound ones from being rebuilt or drained](156-red-index-stops-repairs.md)
+- 157: [A `latest` query never ended while fields kept coming](157-latest-beside-new-fields.md)
+- 158: [A restore failed for good, or hung, after passing faults](158-restore-fails-after-passing-faults.md)
+- 159: [Searches escaped their timeouts and their role's limits](159-searches-escape-limits.md)
+- 160: [Names and queries leaked, and the audit log had gaps](160-leaks-and-audit.md)
+- 161: [Listed SQL failed, or did not end](161-listed-sql-fails.md)
+- 161: [One unmapped field failed a whole `_msearch`](161-one-search-fails-all.md)
+- 171: [A single node that grew at a new address closed its indices](171-growing-at-a-new-address.md)
+- 172: [During an upgrade, a template was stored that older nodes refuse](172-template-that-old-nodes-refuse.md)
+- 173: [OpenSearch's high-level client was refused](173-high-level-client.md)
 - 181: [A page gets 409 at the id of a cut with two names](181-two-names-of-one-cut.md)
-- 182: [A user who is made again keeps the old password](182-remade-user.md)
-
-[More fixes are written and held back](../held-back-fixes.md).
+- 182: [A user who is made again keeps the old password on a cut-off node](182-remade-user.md)
+- 183: [A woken node mapped a new index's field by the deleted index's rules](183-fields-for-a-deleted-index.md)
+- 184: [Names meant other indices at a named cut (184, 185)](184-names-at-a-named-cut.md)
+- 186: [Salvage dropped conditional writes to sound documents](186-salvage-miscounts.md)
+- 187: [Salvage replayed the log by today's mapping](187-salvage-by-a-later-mapping.md)
+- 188: [A node that went back to fd08bf64 kept an intact replica closed](188-going-back-closes-a-replica.md)
+- 189: [Requests whose client had hung up undid later ones](189-abandoned-requests.md)
+- 190: [An unreadable `raft-meta` was not taken for damage](190-unreadable-vote.md)
+- 192: [A backup of an index that fd08bf64 had made could not be restored](192-earlier-backup-is-refused.md)
+- 193: [A write that got 503 took effect after a later read](193-failed-write-after-a-read.md)
+- 194: [`_count` and `GET` of an alias missed an acknowledged document](194-alias-misses-a-new-index.md)
+- 195: [Pages lost an index that their node had never seen](195-names-in-a-gap.md)
+- 196: [The SQL catalog lacked an acknowledged index](196-catalog-lacks-an-index.md)
+- 196: [`_count` without a query missed acknowledged writes](196-count-misses-writes.md)
+- 197: [Two legacy templates refused every write to a new index](197-legacy-rules-of-one-name.md)
+- 198: [A restarted node refuses a pattern at an earlier cut](198-restarted-node-refuses-a-pattern.md)
+- 199: [A new assembler's first cuts refused aliases](199-first-cuts-of-an-assembler.md)
+- 200: [After a salvage, a stale `if_seq_no` won](200-salvage-reuses-numbers.md)
+- 201: [An abandoned `DELETE` deleted the next snapshot of that name](201-abandoned-delete-of-a-snapshot.md)
+- 202: [Naming a recent cut gave a pattern fewer hits at it](202-naming-a-recent-cut.md)
+- 203: [After a restart, the id of a named cut was refused](203-id-of-a-named-cut.md)
+- 204: [A search of a pattern gets 503 while one of its indices is deleted](204-pattern-beside-a-deletion.md)
+- 205: [Some open recursions run until the timeout](205-open-recursions.md)
+- [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
+- [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)
+- [A named cut that the metadata had forgotten did not protect its index](forgotten-cut-does-not-protect.md)
+- [A disk that hung on being asked for its free space stalled a thread that takes writes](free-space-hangs.md)
+- [The half-filled index of a failed restore answered queries](half-restored-index-answers.md)
+- [Nodes with different time zone rules disagreed in silence (K18)](k18-zone-rules-differ.md)
+- [A new field kept a statement from its second run (part of K59)](k59-new-field-stops-a-second-run.md)
+- [A snapshot was a success, and could not be restored](snapshot-rests-on-a-damaged-piece.md)
