@@ -232,6 +232,16 @@ class LoadTest {
         assertThat(rows("SELECT count(*) FROM editions")).hasToString("[[200]]");
     }
 
+    /** It looks like the next day's figures for the same keys. */
+    @Test
+    void expectedToFailAnEditionThatChangesEveryRowIsRefused() throws IOException {
+        load("repriced", table("k,price", "%d,1", 0, 10), cluster.node(0).http())
+                .require();
+        load("repriced", table("k,price", "%d,2", 0, 10), cluster.node(0).http())
+                .require();
+        assertThat(rows("SELECT count(*) FROM repriced")).hasToString("[[20]]");
+    }
+
     private Path table(String header, String row, int from, int to) throws IOException {
         return Files.write(
                 Files.createTempFile(dir, "table", ".csv"),

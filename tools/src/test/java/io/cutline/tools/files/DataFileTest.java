@@ -202,6 +202,14 @@ class DataFileTest {
         assertThat(read(text, option)).contains(settled);
     }
 
+    /** These are a day, a version and a first row. Only their names could tell, and those say otherwise. */
+    @Test
+    void expectedToFailAMisleadingNameIsDoubted() throws IOException {
+        assertThat(read("amount\n45297\n", "")).startsWith("{amount=long}");
+        assertThat(read("price\n1.10\n", "")).startsWith("{price=double}");
+        assertThat(read("Name\nRank\n", "")).endsWith("{'Name':'Rank'}");
+    }
+
     @Test
     void aLateValueWidensItsColumn() throws IOException {
         assertThat(read("v,w\n" + "100,80331\n".repeat(11_000) + "19.99,01067\n", ""))
