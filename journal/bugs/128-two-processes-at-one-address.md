@@ -18,9 +18,11 @@ Known from reading (K5), and staged by a model's independent test of the cluster
 Without that proof a successor is treated like one at another address, so its predecessor's lease is waited out, and a predecessor that wakes is refused and exits.
 A reboot gives no proof, and must need no operator. So the inode and birth time of the lock file tell the same folder from a copy. With the same folder, an only replica opens once the lease has lapsed.
 
+A cluster of one lists no incarnation. At first it did, and a sole seed on an old disk then logged its new one. That state halted the metadata of the cluster that it had grown into, which `FormingTest` caught.
+
 **The test.** `IncarnationTest`. Only the script has two real processes, and no test reboots a machine.
 
-**The cost.** Fields of wire level 8. After a reboot a node joins up to 3 s later. After a machine's crash its only replicas wait up to 63 s. After a reboot of a group's majority, so do deletions and changes to users. A cluster of one waits only the 3 s.
+**The cost.** Fields of wire level 8. After a reboot a node joins up to 3 s later. After a machine's crash its only replicas wait up to 63 s. After a reboot of a group's majority, so do deletions and changes to users. A cluster of one waits for nothing.
 
 **What is left.** A clone of a whole volume at the same address passes for a reboot. The two never serve at once, but it is an old disk (K3): what the original took since the clone is lost, noticed only if a cut held it.
 A machine that is cloned with its memory has the same incarnation. Outside Linux, so have two machines that bind the same address.

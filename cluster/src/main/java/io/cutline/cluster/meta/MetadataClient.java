@@ -139,9 +139,15 @@ public final class MetadataClient implements Catalog {
         listeners.add(listener);
     }
 
-    /** This process, as far as the wire level can tell of it. */
+    /**
+     * This process, as it is to be listed. A cluster of one has no use for an incarnation, and must not log one: on an old disk, that
+     * state would bear witness against the cluster that it has since grown into.
+     */
     public NodeInfo self() {
-        return WireLevel.allows(8) ? self : self.withIncarnation(Optional.empty());
+        ClusterState state = state();
+        boolean isAlone = state.metadata().hosts().equals(List.of(self.name()))
+                && state.nodes().keySet().stream().allMatch(self.name()::equals);
+        return WireLevel.allows(8) && !isAlone ? self : self.withIncarnation(Optional.empty());
     }
 
     /** Completes when the state lists this node at its present addresses. */

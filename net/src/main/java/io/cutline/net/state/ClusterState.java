@@ -320,14 +320,7 @@ public record ClusterState(
     /** As {@link #withNodes}, and it remembers the leases of the processes that cease to be listed as up. */
     public ClusterState withNodesAndLeases(Map<String, NodeInfo> newNodes) {
         ClusterState next = withNodes(newNodes);
-        // A cluster of one has its metadata on its own disk, so an earlier process that still ran would be another
-        // cluster.
-        List<Holder> up = newNodes.size() > 1
-                ? next.processesUp()
-                : next.processesUp().stream()
-                        .map(only -> new Holder(only.node(), only.transport(), Optional.empty()))
-                        .toList();
-        return next.withFences(fences().following(processesUp(), up, version));
+        return next.withFences(fences().following(processesUp(), next.processesUp(), version));
     }
 
     public ClusterState withRoles(Map<String, Role> newRoles) {
