@@ -367,6 +367,12 @@ public final class DocumentEndpoints {
         List<IndexInfo> named = catalog.state().index(name).isPresent()
                 ? List.of()
                 : catalog.surelyLeased().join().named(name);
+        if (!named.stream().allMatch(IndexInfo::open)) {
+            // A new index has no documents until it opens, and a lease does not tell whether it has.
+            named = catalog.sync().join().named(name).stream()
+                    .filter(index -> index.open() || index.restoring().isPresent())
+                    .toList();
+        }
         return named.isEmpty()
                 ? List.of(name)
                 : named.stream().map(IndexInfo::name).toList();

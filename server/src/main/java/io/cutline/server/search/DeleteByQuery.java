@@ -110,8 +110,10 @@ final class DeleteByQuery {
     /** Throws only if nothing has been sent. */
     void run() {
         // A count waits for writes that were answered with an error and are still undecided. A cut does not.
-        CompletableFuture.allOf(targets.indices().stream().map(documents::count).toArray(CompletableFuture<?>[]::new))
-                .join();
+        reading.await(
+                CompletableFuture.allOf(
+                        targets.indices().stream().map(documents::count).toArray(CompletableFuture<?>[]::new)),
+                LOOK_EVERY);
         Step step = new Step(matches, this::add, this::send);
         Iterator<Step> once = (targets.indices().isEmpty() ? List.<Step>of() : List.of(step)).iterator();
         try {
