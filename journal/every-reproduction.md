@@ -57,4 +57,4 @@ The others gave the same values, were changed on purpose, or were refused by lin
 
 **`bin/fuzz sql` stopped,** after some 21,000 inputs, on seven calls of `to_regtype` beside an unknown function. Each call plans a subquery of the catalog, for 2.4 MB of garbage, and under the fuzzer's hooks the statement took 75 MB of the 64 allowed.
 The cost grows with the number of calls and no faster, and 7,000 casts did not exhaust a heap of 512 MB, though they took about 15 s. Reading the table of types once, in place of three times, saved 17% and was not kept.
-A statement with four or more such look-ups may now allocate 20 MB for each, and all others keep the bound. Finds of too much allocation had one stack, so `--keep_going` hid all but the first. Each now has its own.
+A statement with four or more such look-ups may now allocate 20 MB for each, and all others keep the bound. An independent check found that comments and strings counted too, so only words of the statement do. For those statements the bound is still looser than it was. Finds of too much allocation had one stack, so `--keep_going` hid all but the first. Each now has its own.

@@ -259,6 +259,8 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 203: [After a restart, the id of a named cut was refused](203-id-of-a-named-cut.md)
 - 204: [A search of a pattern gets 503 while one of its indices is deleted](204-pattern-beside-a-deletion.md)
 - 205: [Some open recursions run until the timeout](205-open-recursions.md)
+- 207: [A new index failed every `_count` of its alias](207-new-index-fails-its-alias.md)
+- 208: [`_delete_by_query` outlasted its timeout](208-sweep-outlasts-its-timeout.md)
 - [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
 - [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)
 - [A named cut that the metadata had forgotten did not protect its index](forgotten-cut-does-not-protect.md)

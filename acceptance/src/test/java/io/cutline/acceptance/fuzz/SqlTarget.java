@@ -16,6 +16,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
+import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.session.SqlService;
 import java.nio.charset.StandardCharsets;
@@ -31,7 +32,7 @@ import java.util.stream.Collectors;
 /** One statement, from the lexer to its plan. It is not run, so it needs no cuts, and of an engine only the memory. */
 final class SqlTarget implements Target, Catalog {
     /** Each of these plans a subquery of the catalog. */
-    private static final Pattern LOOK_UP = Pattern.compile("reg(type|class)", Pattern.CASE_INSENSITIVE);
+    private static final Pattern LOOK_UP = Pattern.compile("(to_)?reg(type|class)");
 
     /** One takes under 3 MB, which the fuzzer's hooks raise to 16. Any cost that grows faster than their number is still a find. */
     private static final long BYTES_PER_LOOK_UP = 20 << 20;
@@ -107,9 +108,11 @@ final class SqlTarget implements Target, Catalog {
 
     @Override
     public void feed(byte[] input) {
-        lookUps = LOOK_UP.matcher(new String(input, StandardCharsets.ISO_8859_1))
-                .results()
-                .count();
+        lookUps = 0;
+        Target.mayRefuse(() -> lookUps = Lexer.statements(new String(input, StandardCharsets.UTF_8)).stream()
+                .flatMap(List::stream)
+                .filter(token -> token.isWord() && LOOK_UP.matcher(token.text()).matches())
+                .count());
         try (Session session = sessions.open(Map.of())) {
             Target.mayRefuse(() -> session.prepare(new String(input, StandardCharsets.UTF_8), List.of()));
         }
