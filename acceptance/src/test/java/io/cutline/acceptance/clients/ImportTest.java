@@ -173,9 +173,36 @@ class ImportTest {
 
     @Test
     void whatAQueryDeletesWhileItsPageIsUnderWayStaysDeleted() throws IOException {
-        fill("erased", 20);
-        Program.run(Map.of(), command("erased", "--prepare")).require();
+        importAmidDeletes("erased", () -> {}).require();
+        assertThat(IntStream.range(0, 5)
+                        .map(id -> copy.get("/erased/_doc/" + id).status()))
+                .containsExactly(200, 404, 200, 404, 200);
+    }
+
+    @Test
+    void anUpsertThatChangesNothingIsNotTakenBack() throws IOException {
+        String upsert = "{\"doc\": {\"v\": 100}, \"doc_as_upsert\": true}";
+        Program run = importAmidDeletes(
+                "resent",
+                () -> List.of(source, copy)
+                        .forEach(side -> side.post("/resent/_update/1", upsert).require()));
+
+        assertThat(copy.get("/resent/_doc/1").status()).isEqualTo(200);
+        assertThat(copy.get("/resent/_doc/3").status()).isEqualTo(404);
+        run.require();
+        assertThat(copy.get("/resent/_settings").body()).doesNotContain("gc_deletes");
+    }
+
+    /**
+     * Documents 1 to 3 are deleted while their page is under way, and 2 is written again.
+     *
+     * @param beforeTakingBack runs after the source has said which are gone, and before the import hears it
+     */
+    private Program importAmidDeletes(String index, Runnable beforeTakingBack) throws IOException {
+        fill(index, 20);
+        Program.run(Map.of(), command(index, "--prepare")).require();
         AtomicBoolean isFirstPage = new AtomicBoolean(true);
+        AtomicBoolean isFirstCheck = new AtomicBoolean(true);
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.createContext("/", exchange -> {
             try (exchange) {
@@ -185,12 +212,17 @@ class ImportTest {
                 if (body.contains("range") && isFirstPage.getAndSet(false)) {
                     // This OpenSearch lacks the module that deletes by a query.
                     List.of(1, 2, 3)
-                            .forEach(id -> source.delete("/erased/_doc/" + id).require());
-                    copy.post("/erased/_delete_by_query", "{\"query\": {\"ids\": {\"values\": [\"1\", \"2\", \"3\"]}}}")
+                            .forEach(id ->
+                                    source.delete("/" + index + "/_doc/" + id).require());
+                    copy.post(
+                                    "/" + index + "/_delete_by_query",
+                                    "{\"query\": {\"ids\": {\"values\": [\"1\", \"2\", \"3\"]}}}")
                             .require();
                     List.of(source, copy)
-                            .forEach(side ->
-                                    side.put("/erased/_doc/2", "{\"v\": 100}").require());
+                            .forEach(side -> side.put("/" + index + "/_doc/2", "{\"v\": 100}")
+                                    .require());
+                } else if (body.contains("\"ids\"") && isFirstCheck.getAndSet(false)) {
+                    beforeTakingBack.run();
                 }
                 exchange.sendResponseHeaders(answer.status(), 0);
                 exchange.getResponseBody().write(answer.body().getBytes(StandardCharsets.UTF_8));
@@ -198,15 +230,12 @@ class ImportTest {
         });
         proxy.start();
         try {
-            String[] command = command("erased", "--parallel=1");
+            String[] command = command(index, "--parallel=1");
             command[2] = "http://127.0.0.1:" + proxy.getAddress().getPort();
-            Program.run(Map.of(), command).require();
+            return Program.run(Map.of(), command);
         } finally {
             proxy.stop(0);
         }
-        assertThat(IntStream.range(0, 5)
-                        .map(id -> copy.get("/erased/_doc/" + id).status()))
-                .containsExactly(200, 404, 200, 404, 200);
     }
 
     @Test

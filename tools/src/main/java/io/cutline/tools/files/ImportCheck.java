@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,11 +31,17 @@ final class ImportCheck {
     private static final int IDS_IN_A_QUERY = 100_000;
     private static final int CONFLICT = 409;
 
+    /** Below this wire level, some node may confirm an update and leave the document's sequence number as it was. */
+    private static final int NO_NOOPS_SINCE = 8;
+
     private final OpenSearchIndex source;
     private final Supplier<Gateways> copy;
     private final int pageSize;
     private final int parallel;
     private final boolean versionsCompare;
+
+    /** The versions of the tombstones that this has left, by id. */
+    private final Map<String, Long> takenBack = new ConcurrentHashMap<>();
 
     /** What both sides have under one id. A version is -1 where nothing is known of it, and a tombstone has one. */
     private record Difference(
@@ -75,11 +82,22 @@ final class ImportCheck {
                 .gather(Gatherers.mapConcurrent(parallel, this::movedOrDeleted))
                 .flatMap(List::stream)
                 .collect(Collectors.groupingBy(SentPages.Sent::id));
-        batches(moved.keySet()).forEach(ids -> takeBack(ids, moved));
-        return nameLasting(pages.stream()
-                .flatMap(page -> page.doubted().stream())
+        boolean mayDelete = !moved.isEmpty() && wireLevel() >= NO_NOOPS_SINCE;
+        if (mayDelete) {
+            batches(moved.keySet()).forEach(ids -> takeBack(ids, moved));
+        }
+        // A writer's create may have been refused for the very document that was then taken back.
+        Stream<String> unsure = moved.keySet().stream().filter(id -> !mayDelete || takenBack.containsKey(id));
+        return nameLasting(Stream.concat(unsure, pages.stream().flatMap(page -> page.doubted().stream()))
                 .distinct()
                 .toList());
+    }
+
+    private int wireLevel() {
+        return copy.get()
+                .throughAny(index -> index.rest().get("/_cluster/health").require())
+                .path("wire_level")
+                .asInt();
     }
 
     private List<SentPages.Sent> movedOrDeleted(SentPages.Page page) {
@@ -113,6 +131,7 @@ final class ImportCheck {
     }
 
     private void delete(JsonNode found) {
+        takenBack.put(found.path("_id").asText(), found.path("_version").asLong() + 1);
         copy.get().throughAny(index -> {
             RestClient.Response reply = index.rest()
                     .delete("/%s/_doc/%s?if_seq_no=%s&if_primary_term=%s"
@@ -191,7 +210,10 @@ final class ImportCheck {
 
     /** A writer may have come here first. Without external versions, the copy counts a document's versions from 1. */
     private boolean mayBeNewerHere(Difference difference) {
-        return difference.versionThere() >= 0
+        boolean isOwnTombstone =
+                !difference.isHere() && Long.valueOf(difference.versionHere()).equals(takenBack.get(difference.id()));
+        return !isOwnTombstone
+                && difference.versionThere() >= 0
                 && difference.versionHere() >= difference.versionThere() + (versionsCompare ? 1 : 0);
     }
 

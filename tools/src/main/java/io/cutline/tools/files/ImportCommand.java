@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
             "If it stops, run it again. Exits with 1 if any document was rejected, or differs."
         })
 public final class ImportCommand implements Callable<Integer> {
-    /** Deletes are remembered this long while an import is unfinished. */
+    /** Deletes are remembered this long while an import is unfinished. Nodes know this value, and then answer no update with a noop. */
     private static final String UNTIL_IT_ENDS = "3650d";
 
     /** About half a million documents, which are in memory while they are checked. */
