@@ -286,6 +286,33 @@ class LoadTest {
     }
 
     @Test
+    void aGrownFileOfWideRowsIsRefusedAndAnotherIsNot() throws IOException {
+        String row = "{\"n\": %d, \"text\": \"" + "word ".repeat(7000) + "\"}\n";
+        String first = row.formatted(1) + row.formatted(2);
+        Path file = dir.resolve("contracts.json");
+        String http = cluster.node(0).http();
+        load("contracts", Files.writeString(file, first), http).require();
+
+        assertThat(load("contracts", Files.writeString(file, first + row.formatted(3)), http)
+                        .output())
+                .contains("earlier edition");
+        load("contracts", Files.writeString(file, row.formatted(4)), http).require();
+        assertThat(rows("SELECT n FROM contracts ORDER BY n")).hasToString("[[1],[2],[4]]");
+    }
+
+    @Test
+    void aDynamicTemplateDropsNoDigitUnasked() throws IOException {
+        cluster.rest(0).put("/ruled", """
+                {"mappings": {"dynamic_templates": [{"money": {"match_mapping_type": "double", "unmatch": "exact*",
+                  "mapping": {"type": "scaled_float", "scaling_factor": 100}}}]}}""").require();
+        Path file = Files.writeString(dir.resolve("ruled.json"), "{\"rate\": 0.12345, \"exact_rate\": 0.12345}\n");
+        String http = cluster.node(0).http();
+
+        assertThat(load("ruled", file, http).output()).contains("nothing was loaded", "--round 'rate'");
+        load("ruled", file, http, "--round", "rate").require();
+    }
+
+    @Test
     void aGzippedJsonArrayKeepsItsDigits() throws IOException {
         Path file = Files.write(dir.resolve("films.json.gz"), gzip("""
                 [

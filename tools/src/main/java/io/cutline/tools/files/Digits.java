@@ -1,9 +1,7 @@
 package io.cutline.tools.files;
 
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -23,17 +21,14 @@ final class Digits {
     private static final Pattern COUNT = Pattern.compile("-?\\d+\\.(\\d*[1-9])0*");
 
     private final Map<String, ObjectNode> fields;
-    private final boolean isDynamic;
+    private final NewFields newFields;
     private final Predicate<String> mayRound;
     private final Map<String, String> firstLosses = new LinkedHashMap<>();
 
-    /**
-     * @param fields definitions by dotted name
-     * @param isDynamic whether other fields may get a type by their first values
-     */
-    Digits(Map<String, ObjectNode> fields, boolean isDynamic, Predicate<String> mayRound) {
+    /** @param fields definitions by dotted name */
+    Digits(Map<String, ObjectNode> fields, NewFields newFields, Predicate<String> mayRound) {
         this.fields = fields;
-        this.isDynamic = isDynamic;
+        this.newFields = newFields;
         this.mayRound = mayRound;
     }
 
@@ -54,23 +49,14 @@ final class Digits {
             if (firstLosses.containsKey(name) || mayRound.test(name)) {
                 return;
             }
-            JsonNode field = fields.containsKey(name) ? fields.get(name) : MissingNode.getInstance();
-            String type = field.isMissingNode()
-                    ? guess(token, text)
-                    : field.path("type").asText();
+            JsonNode field = fields.containsKey(name) ? fields.get(name) : newFields.definition(name, token, text);
+            String type = field.path("type").asText();
             if (drops(type, field, text)) {
                 firstLosses.put(
                         name,
                         "%s, with more digits than its %s keeps".formatted(new Cell(row.line(), name, text), type));
             }
         });
-    }
-
-    private String guess(JsonToken token, String text) {
-        if (isDynamic && token == JsonToken.VALUE_NUMBER_FLOAT) {
-            return "double";
-        }
-        return isDynamic && DateSpelling.isIso(text) ? "date" : "";
     }
 
     Set<String> fieldsThatLose() {

@@ -20,6 +20,7 @@ final class EarlierEdition {
     private static final int MOST_SUSPECTS = 20;
     private static final int SAMPLED = 50;
     private static final int MOST_ALIKE = 1000;
+    private static final int MOST_ALIKE_CHARACTERS = MOST_ALIKE * Rehearsal.LONGEST_NARROW;
 
     private final Set<String> shared;
     private final Set<RowValues> sample;
@@ -78,11 +79,17 @@ final class EarlierEdition {
                 .formatted(table.name(), hash.isEmpty() ? FILE + " = ''" : "_id LIKE '" + hash + "-%'");
         Resemblance alike = Resemblance.to(own, mappings);
         List<Object> parameters = new ArrayList<>(alike.parameters());
-        parameters.add(own.stream().map(String::strip).toList());
+        parameters.add(own.stream()
+                .filter(row -> row.length() <= Rehearsal.LONGEST_NARROW)
+                .map(String::strip)
+                .toList());
+        int widest = own.stream().mapToInt(String::length).max().orElseThrow();
         String sameFirst = " AND %s GROUP BY 1 ORDER BY _source = ANY ($%d::text[]) DESC LIMIT %d"
-                .formatted(alike.sql(), parameters.size(), MOST_ALIKE);
+                .formatted(alike.sql(), parameters.size(), Math.clamp(MOST_ALIKE_CHARACTERS / widest, 1, MOST_ALIKE));
         return new EarlierEdition(
-                valuesOf(table.column(rows + " ORDER BY md5(_id) LIMIT " + SAMPLED, List.of())),
+                valuesOf(table.column(
+                        rows + " ORDER BY md5(_id) LIMIT " + Math.clamp(MOST_ALIKE_CHARACTERS / widest, 1, SAMPLED),
+                        List.of())),
                 valuesOf(table.column(rows + sameFirst, parameters)),
                 valuesOf(own));
     }

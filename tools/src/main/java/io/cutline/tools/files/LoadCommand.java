@@ -172,9 +172,8 @@ public final class LoadCommand implements Callable<Integer> {
             throws IOException {
         Map<String, ObjectNode> fields = RemoteIndex.fieldsOf(mappings);
         fields.putAll(RemoteIndex.fieldsOf(RemoteIndex.mapping(added)));
-        boolean isDynamic = mappings.findValues("dynamic").stream().anyMatch(JsonNode::asBoolean);
-        return reading(() ->
-                Rehearsal.of(data, ids, replace && idField != null, new Digits(fields, isDynamic, options::mayRound)));
+        return reading(() -> Rehearsal.of(
+                data, ids, replace && idField != null, new Digits(fields, new NewFields(mappings), options::mayRound)));
     }
 
     private void requireFirstEdition(List<EarlierEdition> suspects, DataFile data, Ids ids) throws IOException {

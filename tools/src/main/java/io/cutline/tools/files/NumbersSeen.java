@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 
 /** What the numbers in one column of CSV say of how they are spelled. */
@@ -18,10 +17,14 @@ final class NumbersSeen {
     private static final Pattern VERSION = Pattern.compile("\\d\\d?(\\.(0|[1-9]\\d?))?");
     private static final double HALF_A_CENT = 0.005;
 
+    /** Rounding explains at most this share of a total. Else small counts would all be near their sum. */
+    private static final double MOST_ROUNDED = 0.01;
+
     private final Map<DecimalMark, Reading> readings = new EnumMap<>(DecimalMark.class);
     private final boolean markIsGiven;
     private final Map<String, Cell> sections = new HashMap<>();
     private long count;
+    private long subtotals;
     private Cell firstWithMark;
     private Cell firstBareExponent;
     private Cell firstSpareZero;
@@ -35,6 +38,10 @@ final class NumbersSeen {
         double sum;
         double first = Double.NaN;
         double last;
+        int places;
+
+        /** Of the rows that each had a subtotal to themselves. */
+        double subtotalled;
     }
 
     NumbersSeen(Optional<DecimalMark> given) {
@@ -82,6 +89,8 @@ final class NumbersSeen {
         reading.last = Double.parseDouble(number);
         reading.first = Double.isNaN(reading.first) ? reading.last : reading.first;
         reading.sum += reading.last;
+        int point = number.indexOf('.');
+        reading.places = Math.max(reading.places, point < 0 ? 0 : number.length() - point - 1);
         reading.exceedsLong |=
                 whole && Math.abs(reading.last) >= 0x1p63 && new BigInteger(number).bitLength() >= Long.SIZE;
     }
@@ -95,22 +104,45 @@ final class NumbersSeen {
         return firstWithMark == null;
     }
 
+    /** Whether the last is the sum of the others, of those that are no subtotals, or of those since the last subtotal. */
     boolean endWithTheirSum() {
-        return includeTheirSum(reading -> reading.last);
-    }
-
-    boolean beginWithTheirSum() {
-        return includeTheirSum(reading -> reading.first);
-    }
-
-    private boolean includeTheirSum(ToDoubleFunction<Reading> place) {
         for (Reading reading : readings.values()) {
-            double number = place.applyAsDouble(reading);
-            if (count > 2 && number != 0 && Math.abs(reading.sum - 2 * number) < HALF_A_CENT) {
+            double others = reading.sum - reading.last;
+            if (isSum(reading, reading.last, others, count - 1)
+                    || isSum(reading, reading.last, others - reading.subtotalled, count - 1 - subtotals)
+                    || isSum(reading, reading.last, others - 2 * reading.subtotalled, count - 1 - 2 * subtotals)) {
                 return true;
             }
         }
         return false;
+    }
+
+    boolean beginWithTheirSum() {
+        return readings.values().stream()
+                .anyMatch(reading -> isSum(reading, reading.first, reading.sum - reading.first, count - 1));
+    }
+
+    /** A spreadsheet saves numbers as it shows them, so each may be off by half of its last place. */
+    private static boolean isSum(Reading reading, double total, double sum, long rows) {
+        if (rows < 2 || total == 0) {
+            return false;
+        }
+        double gap = Math.abs(total - sum);
+        return gap < HALF_A_CENT
+                || (gap <= MOST_ROUNDED * Math.abs(total) && gap < (rows + 1) * 0.5 * Math.pow(10, -reading.places));
+    }
+
+    /** Whether there are just two since the last subtotal, and they are equal. */
+    boolean endWithALonePair() {
+        return count - 2 * subtotals == 2
+                && readings.values().stream()
+                        .anyMatch(reading -> reading.firstMisfit == null
+                                && Math.abs(reading.sum - 2 * (reading.subtotalled + reading.last)) < HALF_A_CENT);
+    }
+
+    void takeLastForSubtotal() {
+        subtotals++;
+        readings.values().forEach(reading -> reading.subtotalled += reading.last);
     }
 
     /** The mark that fractions in this column have, if the other cannot be meant. */

@@ -52,7 +52,7 @@ final class PageWriter {
         if (fineTimes.isEmpty()) {
             return true;
         }
-        var digits = new Digits(fineTimes, false, _ -> false);
+        var digits = new Digits(fineTimes, NewFields.none(), _ -> false);
         digits.see(document);
         digits.fieldsThatLose()
                 .forEach(field -> System.err.printf(

@@ -13,6 +13,7 @@ final class Totals {
 
     private final Function<String, NumbersSeen> columns;
     private Optional<CsvLines.Line> first = Optional.empty();
+    private Optional<CsvLines.Line> previous = Optional.empty();
 
     Totals(Function<String, NumbersSeen> columns) {
         this.columns = columns;
@@ -22,6 +23,16 @@ final class Totals {
     void see(CsvLines.Line line) throws Ambiguity {
         first = first.or(() -> Optional.of(line));
         check(line, NumbersSeen::endWithTheirSum);
+        // The subtotal of one row proves nothing, since rows may be equal. But later totals must be checked without it.
+        for (String name : line.cells().keySet()) {
+            NumbersSeen numbers = columns.apply(name);
+            if (numbers.endWithALonePair()
+                    && hasLabel(line)
+                    && previous.filter(Totals::hasLabel).isEmpty()) {
+                numbers.takeLastForSubtotal();
+            }
+        }
+        previous = Optional.of(line);
     }
 
     void end() throws Ambiguity {
@@ -32,13 +43,16 @@ final class Totals {
 
     private void check(CsvLines.Line line, Predicate<NumbersSeen> hasSum) throws Ambiguity {
         for (String name : line.cells().keySet()) {
-            if (hasSum.test(columns.apply(name))
-                    && line.cells().values().stream().anyMatch(Totals::isLabel)) {
+            if (hasSum.test(columns.apply(name)) && hasLabel(line)) {
                 throw new Ambiguity(
                         "line %d is the total of other lines, which would then count twice; take it out, or give --no-totals if it is a row like them"
                                 .formatted(line.number()));
             }
         }
+    }
+
+    private static boolean hasLabel(CsvLines.Line line) {
+        return line.cells().values().stream().anyMatch(Totals::isLabel);
     }
 
     private static boolean isLabel(String cell) {

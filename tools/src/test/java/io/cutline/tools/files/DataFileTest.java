@@ -127,6 +127,10 @@ class DataFileTest {
                 arguments("v,w\na,b\nw,v\nd,c\n", "another order", "--header-rows LOAD", "{'v':'w','w':'v'}"),
                 arguments("v,n\na,1\nb,2\nTotal,3\nA note,\n", "line 4", "--no-totals", "'Total'"),
                 arguments("v,n\na,1\nb,2\nNorth total,3\nc,9\n", "line 4", "--no-totals", "'North total'"),
+                arguments("v,n\na,10\na total,10\nb,20\nb,35\nb total,55\n", "line 6", "--no-totals", "'b total'"),
+                arguments("v,n\na,1\na total,1\nb,5\nb total,5\nTotal,6\n", "line 6", "--no-totals", "'Total'"),
+                arguments("v,n\na,3.33\nb,3.33\nc,3.33\nTotal,10.00\n", "line 5", "--no-totals", "'Total'"),
+                arguments("v,n\na,333\nb,333\nc,333\nTotal,1000\n", "line 5", "--no-totals", "'Total'"),
                 arguments("v,n\nTotal,7\na,5\nb,2\n", "line 2", "--no-totals", "'Total'"),
                 arguments("3M,Saint Paul\nAcme,Bonn\n", "line 1", "--columns v,w", "{'v':'3M'"),
                 arguments("AT,Austria\nBE,Belgium\n", "line 1", "--columns v,w", "{'v':'AT'"),
@@ -416,7 +420,7 @@ class DataFileTest {
                 file,
                 ids,
                 false,
-                new Digits(RemoteIndex.fieldsOf(RemoteIndex.mapping(types)), false, options::mayRound));
+                new Digits(RemoteIndex.fieldsOf(RemoteIndex.mapping(types)), NewFields.none(), options::mayRound));
         var seen = new StringJoiner(" ").add(types.toString());
         try (Rows rows = file.open(ids)) {
             for (var row = rows.next(); row.isPresent(); row = rows.next()) {

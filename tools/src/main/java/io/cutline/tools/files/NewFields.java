@@ -1,0 +1,69 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.cutline.tools.client.Json;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.FilenameUtils;
+
+/** Foresees how an index would map a field that it lacks. */
+final class NewFields {
+    private static final int MOST_REMEMBERED = 10_000;
+
+    private final boolean isDynamic;
+    private final List<JsonNode> rules;
+    private final Map<List<String>, JsonNode> byPathAndKind = new HashMap<>();
+
+    NewFields(JsonNode mappings) {
+        isDynamic = mappings.findValues("dynamic").stream().anyMatch(JsonNode::asBoolean);
+        rules = mappings.path("dynamic_templates")
+                .valueStream()
+                .flatMap(JsonNode::valueStream)
+                .toList();
+    }
+
+    static NewFields none() {
+        return new NewFields(MissingNode.getInstance());
+    }
+
+    /** The field's definition if this were its first value, or a missing node. */
+    JsonNode definition(String path, JsonToken token, String text) {
+        if (!isDynamic) {
+            return MissingNode.getInstance();
+        } else if (byPathAndKind.size() >= MOST_REMEMBERED) {
+            byPathAndKind.clear();
+        }
+        String kind = switch (token) {
+            case VALUE_NUMBER_FLOAT -> "double";
+            case VALUE_NUMBER_INT -> "long";
+            case VALUE_TRUE, VALUE_FALSE -> "boolean";
+            default -> DateSpelling.isIso(text) ? "date" : "string";
+        };
+        return byPathAndKind.computeIfAbsent(
+                List.of(path, kind),
+                _ -> rules.stream()
+                        .filter(rule -> applies(rule, path, kind))
+                        .map(rule -> rule.path("mapping"))
+                        .findFirst()
+                        .orElseGet(() -> Json.MAPPER.createObjectNode().put("type", kind)));
+    }
+
+    private static boolean applies(JsonNode rule, String path, String kind) {
+        return admits(rule.path("match_mapping_type"), MissingNode.getInstance(), kind)
+                && admits(rule.path("match"), rule.path("unmatch"), path.substring(path.lastIndexOf('.') + 1))
+                && admits(rule.path("path_match"), rule.path("path_unmatch"), path);
+    }
+
+    private static boolean admits(JsonNode wanted, JsonNode unwanted, String text) {
+        return ((!wanted.isTextual() && wanted.isEmpty()) || matches(wanted, text)) && !matches(unwanted, text);
+    }
+
+    private static boolean matches(JsonNode patterns, String text) {
+        return patterns.isTextual()
+                ? FilenameUtils.wildcardMatch(text, patterns.asText())
+                : patterns.valueStream().anyMatch(pattern -> matches(pattern, text));
+    }
+}
