@@ -259,8 +259,10 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 203: [After a restart, the id of a named cut was refused](203-id-of-a-named-cut.md)
 - 204: [A search of a pattern gets 503 while one of its indices is deleted](204-pattern-beside-a-deletion.md)
 - 205: [Some open recursions run until the timeout](205-open-recursions.md)
+- 206: [`import` deleted documents whose upserts had been confirmed](206-import-takes-back-acknowledged-upserts.md)
 - 207: [A new index failed every `_count` of its alias](207-new-index-fails-its-alias.md)
 - 208: [`_delete_by_query` outlasted its timeout](208-sweep-outlasts-its-timeout.md)
+- 209: [`load` counted totals, doubled wide rows and dropped digits](209-load-still-doubles-or-rounds.md)
 - [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
 - [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)
 - [A named cut that the metadata had forgotten did not protect its index](forgotten-cut-does-not-protect.md)
