@@ -5,11 +5,13 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.cut.Cut;
 import io.cutline.exec.admission.Admission;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.logical.Plan;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +25,7 @@ public interface Engine {
      * @param indices those that the plan scans, by name. The caller holds a lease on the cut, which covers them
      * @param memoryLimit what the caller's role lets it hold on each node
      * @param holdsBack whether it gives no row until it has ended, or has many, because it is run again if it fails
+     * @param patienceMillis for how long from its start it may wait for a join index or numbering that is being built
      */
     record Query(
             Plan plan,
@@ -32,19 +35,35 @@ public interface Engine {
 
             DynamicFilterMode dynamicFilterMode,
             @Added(tag = 0, skippable = true) Optional<Limit> memoryLimit,
-            @Added(tag = 1, skippable = true) boolean holdsBack) {
+            @Added(tag = 1, skippable = true) boolean holdsBack,
+            @Since(8) @Added(tag = 2, skippable = true) long patienceMillis) {
+        private static final long MOST_PATIENCE_MILLIS = 30_000;
+
+        /** The rest of its time is for joining by the keys themselves. */
+        private static final int TIME_PER_PATIENCE = 4;
+
+        /** @param timeLeft until the statement times out, if it ever does */
+        public static long patienceMillisFor(Optional<Duration> timeLeft) {
+            return timeLeft.map(left -> Math.clamp(left.toMillis() / TIME_PER_PATIENCE, 0, MOST_PATIENCE_MILLIS))
+                    .orElse(MOST_PATIENCE_MILLIS);
+        }
+
         public Query(
                 Plan plan,
                 List<Expr.Literal> params,
                 Map<String, IndexInfo> indices,
                 Cut cut,
                 DynamicFilterMode dynamicFilterMode) {
-            this(plan, params, indices, cut, dynamicFilterMode, Optional.empty(), false);
+            this(plan, params, indices, cut, dynamicFilterMode, Optional.empty(), false, MOST_PATIENCE_MILLIS);
         }
 
         /** The second run, by another plan, of a query that has failed. */
         public Query again(Plan other) {
-            return new Query(other, params, indices, cut, dynamicFilterMode, memoryLimit, false);
+            return new Query(other, params, indices, cut, dynamicFilterMode, memoryLimit, false, patienceMillis);
+        }
+
+        public Query withPatience(long millis) {
+            return new Query(plan, params, indices, cut, dynamicFilterMode, memoryLimit, holdsBack, millis);
         }
     }
 

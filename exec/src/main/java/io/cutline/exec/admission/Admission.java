@@ -407,6 +407,10 @@ public final class Admission {
         return shortLane.waiting() + longLane.waiting();
     }
 
+    synchronized boolean hasWaiting(Lane lane) {
+        return lane.waiting() > 0;
+    }
+
     public synchronized int waitingForMemory() {
         return bigLane.waiting() + taskLane.waiting();
     }

@@ -25,7 +25,7 @@ public final class Permit {
     private final Memory node;
     private final long nodeBytes;
     private Optional<Ticket> place = Optional.empty();
-    private boolean big;
+    private volatile boolean big;
     private boolean entered;
 
     private Permit(Admission admission, Lane lane, Memory node, long nodeBytes) {
@@ -77,6 +77,11 @@ public final class Permit {
         if (!big && !tryMove() && isMemoryScarce()) {
             throw new Preempted();
         }
+    }
+
+    /** Whether another waits for such a place as it has. From any thread. */
+    public boolean holdsUpOthers() {
+        return big && admission.hasWaiting(lane);
     }
 
     private boolean isMemoryScarce() {

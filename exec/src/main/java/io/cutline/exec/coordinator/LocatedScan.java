@@ -81,7 +81,9 @@ record LocatedScan(
     private Optional<RemoteWork.Answer<Locator.Answer>> locate(Locator.Question question) {
         while (true) {
             var located = control.await(locator.locate(question, joined));
-            if (located.isPresent() || !locator.isWorthAwaiting(question.origin())) {
+            if (located.isPresent()
+                    || !locator.isWorthAwaiting(question.origin())
+                    || control.patienceMillis() < Readiness.LOOK_MILLIS) {
                 return located;
             }
             control.await(Readiness.nextLook());

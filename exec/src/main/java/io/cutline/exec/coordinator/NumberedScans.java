@@ -30,6 +30,9 @@ final class NumberedScans {
     /** The pauses come to about a thirtieth of what a join by text has taken on so many documents. */
     private static final Knob DOCUMENTS_PER_PAUSED_MILLI = new Knob("documents_per_paused_milli", 150_000, 1);
 
+    /** And to no more than this share of what the query may wait for a build. */
+    private static final int PATIENCE_PER_PAUSES = 2;
+
     private final Scans scans;
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
 
@@ -64,7 +67,8 @@ final class NumberedScans {
             } catch (Declined e) {
                 sink.giveUp(e.getMessage());
                 reports.forEach(ScanReport::decline);
-                if (pauseMillis * DOCUMENTS_PER_PAUSED_MILLI.value() > scans.mostDocumentsOfAWorker()) {
+                if (pauseMillis * DOCUMENTS_PER_PAUSED_MILLI.value() > scans.mostDocumentsOfAWorker()
+                        || 2 * pauseMillis > scans.query().patienceMillis() / PATIENCE_PER_PAUSES) {
                     scans.coordinator().counters().declined().increment();
                     if (pauseMillis == FIRST_PAUSE_MILLIS && !scans.isForced()) {
                         scans.coordinator().tries().noteDeclined(scans.query().plan());

@@ -6,11 +6,27 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
 
 /** Lets any thread stop a query, whether its own thread is computing or waiting. It uses no interrupt, which would close files. */
 final class QueryControl {
     private volatile CutlineException reason;
     private final Queue<CompletableFuture<?>> watched = new ConcurrentLinkedQueue<>();
+    private final LongSupplier patienceMillis;
+
+    /** For work that joins nothing. */
+    QueryControl() {
+        this(() -> 0);
+    }
+
+    QueryControl(LongSupplier patienceMillis) {
+        this.patienceMillis = patienceMillis;
+    }
+
+    /** How much longer the query may wait for a join index or numbering that is being built. */
+    long patienceMillis() {
+        return patienceMillis.getAsLong();
+    }
 
     synchronized void cancel(CutlineException why) {
         if (reason == null) {

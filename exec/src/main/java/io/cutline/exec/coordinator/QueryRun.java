@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,7 +38,8 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     private final Permit place;
     private final Function<Subqueries, PhysicalPlan> planner;
     private final Scans.Reader reader;
-    private final QueryControl control = new QueryControl();
+    private final QueryControl control = new QueryControl(this::patienceMillis);
+    private final long startNanos;
     private final Task task = new Task(CpuScheduler.inheritedPriority());
     /** On other nodes a warm-up's tasks would rank with clients', or else creep while they held the few places for tasks. */
     private final boolean mayDivide = !CpuScheduler.isUpkeep();
@@ -55,6 +57,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
             Function<Subqueries, PhysicalPlan> planner,
             Scans.Reader reader) {
         this.coordinator = coordinator;
+        startNanos = coordinator.host().scheduler().nanoTime();
         outputMemory = coordinator.accounts().get();
         Spool spool = new Spool(
                 coordinator.spillFolder().forQuery(coordinator.settings().spill()));
@@ -73,6 +76,13 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
             queue();
         }
         return output.take();
+    }
+
+    /** A query that waits keeps its place among the big ones, so it stops waiting when another needs that. */
+    private long patienceMillis() {
+        long ageMillis =
+                TimeUnit.NANOSECONDS.toMillis(coordinator.host().scheduler().nanoTime() - startNanos);
+        return place.holdsUpOthers() ? 0 : Math.max(0, query.patienceMillis() - ageMillis);
     }
 
     private void queue() {

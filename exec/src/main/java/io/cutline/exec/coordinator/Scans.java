@@ -287,7 +287,8 @@ final class Scans implements PhysicalPlanner.Counts {
                 query.memoryLimit(),
                 fragment.readsJoinIndex(),
                 fragment.replyBytes(),
-                fetched);
+                fetched,
+                control::patienceMillis);
     }
 
     Pages pages(ExchangeManager.Job job, Memory held) {

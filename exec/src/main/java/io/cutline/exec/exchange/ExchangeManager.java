@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /** Starts the exchanges of one node, as a coordinator or a relay, and holds what they learn and share. Thread-safe. */
 public final class ExchangeManager {
@@ -74,6 +75,7 @@ public final class ExchangeManager {
      *     and a node without one is far worse than any that has one
      * @param replyBytes about how large each node's page is, if that is known to be much
      * @param fetched as in a {@link ScanRequest}, for all its shards
+     * @param patienceMillis likewise, as of now
      */
     public record Job(
             UUID id,
@@ -87,7 +89,8 @@ public final class ExchangeManager {
             Optional<Limit> memoryLimit,
             boolean byJoinIndex,
             long replyBytes,
-            List<NumberSet> fetched) {
+            List<NumberSet> fetched,
+            LongSupplier patienceMillis) {
         List<NumberSet> fetchedAt(List<ShardCursor> some) {
             if (fetched.isEmpty()) {
                 return fetched;

@@ -113,6 +113,7 @@ public final class Relay {
     private CompletableFuture<ScanReply> answer(Request request, IndexInfo index, FragmentCache<Held>.Entry entry) {
         Held held = entry.held();
         ScanRequest scan = request.scan;
+        long startNanos = exchanges.scheduler.nanoTime();
         var job = new ExchangeManager.Job(
                 scan.scan(),
                 index,
@@ -124,7 +125,8 @@ public final class Relay {
                 scan.memoryLimit(),
                 request.byJoinIndex,
                 0,
-                scan.fetched());
+                scan.fetched(),
+                () -> scan.patienceMillisAfter(exchanges.scheduler.nanoTime() - startNanos));
         Memory memory = held.memory.part();
         var stage = new ScanStage(exchanges, job, local, held.fragmentHolders, Optional.of(scan));
         Exchange<Packed> exchange = new Exchange<>(exchanges, stage, memory);

@@ -169,7 +169,8 @@ final class ScanStage implements Stage<Packed> {
                 priority(),
                 mayDecline,
                 job.memoryLimit(),
-                job.fetchedAt(cursors));
+                job.fetchedAt(cursors),
+                Optional.of(job.patienceMillis().getAsLong()));
         // A worker keeps a large fragment to the end, so that more splits can follow it there without a second copy.
         if (job.isLarge()) {
             fragmentHolders.add(holder);

@@ -104,7 +104,8 @@ final class ShadowTraffic {
                         Priority.NORMAL,
                         true,
                         job.memoryLimit(),
-                        job.fetchedAt(cursors));
+                        job.fetchedAt(cursors),
+                        Optional.empty());
                 exchanges
                         .transport
                         .call(node, WorkerCalls.SCAN, request, TIMEOUT)

@@ -70,6 +70,7 @@ final class IndexJoinTask extends NumbersTask {
                     : first.isMidway() ? readKey(first) : readRange(first, end);
             if (moved.isEmpty()
                     && !goElsewhere(rest)
+                    && mayWait()
                     && fragment.readiness()
                             .isWorthAwaiting(fragment.fragment().target().index())) {
                 CpuScheduler.await(Readiness.nextLook());

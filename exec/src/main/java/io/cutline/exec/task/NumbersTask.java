@@ -7,6 +7,7 @@ import io.cutline.core.wire.Codec;
 import io.cutline.exec.operator.Context;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.Selection;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,11 @@ abstract sealed class NumbersTask permits SelectTask, IndexJoinTask {
     /** Whether shards that it has declined will be asked of another replica. */
     final boolean goElsewhere(List<Readers.Position> declined) {
         return request.mayDecline() && isWorthAnotherReplica(declined);
+    }
+
+    /** Whether the query has time for one more look at what is being built. */
+    final boolean mayWait() {
+        return request.patienceMillisAfter(System.nanoTime() - startNanos) >= Readiness.LOOK_MILLIS;
     }
 
     final boolean isTimeToReply(long bytes) {

@@ -3,11 +3,13 @@ package io.cutline.exec.task;
 import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Asks for the next page from some shards.
@@ -21,6 +23,7 @@ import java.util.UUID;
  * @param mayDecline whether other replicas are left to ask, so that this one should refuse if it is still cold
  * @param memoryLimit what the caller's role lets the query hold on each node
  * @param fetched for a {@link ByNumbers.Fetch}, the numbers of each of these shards
+ * @param patienceMillis how much longer the query may wait for what is being built. Empty for as long as that is worth it
  */
 public record ScanRequest(
         UUID scan,
@@ -33,9 +36,15 @@ public record ScanRequest(
         Priority priority,
         @Added(tag = 0, skippable = true) boolean mayDecline,
         @Added(tag = 9, skippable = true) Optional<Limit> memoryLimit,
-        @Added(tag = 10) List<NumberSet> fetched) {
+        @Added(tag = 10) List<NumberSet> fetched,
+        @Since(8) @Added(tag = 11, skippable = true) Optional<Long> patienceMillis) {
     /** A page is at most this share of what its query may hold. */
     public static final int PAGES_PER_QUERY = 128;
+
+    /** What is left of the patience, so long after the request came. */
+    public long patienceMillisAfter(long nanos) {
+        return Math.max(0, patienceMillis.orElse(Long.MAX_VALUE) - TimeUnit.NANOSECONDS.toMillis(nanos));
+    }
 
     /** The size of those of its parts that are large. */
     long largeBytes() {

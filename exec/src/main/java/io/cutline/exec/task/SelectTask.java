@@ -88,7 +88,7 @@ final class SelectTask extends NumbersTask {
         int shards = fragment.fragment().target().shards();
         List<Readers.Position> coming =
                 Lists.filter(declined, shard -> fragment.numberings().isWorthAwaiting(shard.reader(), key, shards));
-        if (!coming.isEmpty() && !goElsewhere(coming)) {
+        if (!coming.isEmpty() && !goElsewhere(coming) && mayWait()) {
             declined.removeAll(coming);
             rest.addAll(coming);
             CpuScheduler.await(Readiness.nextLook());

@@ -141,4 +141,19 @@ class AdmissionTest {
                 .as("at once, now that others have waited in vain")
                 .hasMessageContaining("could not begin within cutline.max_queue_wait (200 ms)");
     }
+
+    @Test
+    void aBigQueryKnowsWhenAnotherWaitsForItsPlace() {
+        Memory memory = Memory.ofNode(1 << 20);
+        List<Permit> big = Stream.generate(() -> Permit.forQuery(admission, memory, 1 << 20))
+                .limit(3)
+                .toList();
+        for (Permit permit : big) {
+            assertThat(big.getFirst().holdsUpOthers()).isFalse();
+            permit.markBig();
+            var _ = permit.queue();
+        }
+        assertThat(big.getFirst().holdsUpOthers()).isTrue();
+        assertThat(Permit.forQuery(admission, memory, 1 << 20).holdsUpOthers()).isFalse();
+    }
 }

@@ -305,7 +305,18 @@ final class SimulatedScans {
         Packed fragment = Packed.of(Codec.of(String.class), "fragment");
         UUID id = new UUID(sim.random().nextLong(), sim.random().nextLong());
         var job = new ExchangeManager.Job(
-                id, index, cursors, fragment, false, 0, merge, Optional.empty(), byJoinIndex, replyBytes, List.of());
+                id,
+                index,
+                cursors,
+                fragment,
+                false,
+                0,
+                merge,
+                Optional.empty(),
+                byJoinIndex,
+                replyBytes,
+                List.of(),
+                () -> 0);
 
         ExchangeManager.LocalWorker local = localWorkers.getOrDefault(coordinator.self(), _ -> {
             throw new AssertionError("the coordinator holds no shard");

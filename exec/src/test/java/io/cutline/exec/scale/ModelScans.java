@@ -120,7 +120,8 @@ final class ModelScans {
                 Optional.empty(),
                 false,
                 0,
-                List.of());
+                List.of(),
+                () -> 0);
         Exchange<Packed> exchange = exchanges.open(job, this::work, memory);
         return read(exchange, new ArrayList<>())
                 .whenComplete((_, _) -> exchange.close())

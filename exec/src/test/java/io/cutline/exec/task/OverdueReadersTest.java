@@ -88,7 +88,8 @@ class OverdueReadersTest {
                 Priority.NORMAL,
                 false,
                 Optional.empty(),
-                List.of());
+                List.of(),
+                Optional.empty());
         try (ThreadScheduler scheduler = new ThreadScheduler("test");
                 Worker worker = new Worker(
                         (_, _, _) -> Optional.of(shard),

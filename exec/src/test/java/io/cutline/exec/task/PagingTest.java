@@ -130,7 +130,8 @@ class PagingTest {
                 Priority.NORMAL,
                 false,
                 Optional.empty(),
-                List.of());
+                List.of(),
+                Optional.empty());
         try (Readers readers = Readers.open((_, _, shard) -> Optional.of(shards.get(shard)), TARGET, cursors)) {
             return CompletableFuture.supplyAsync(
                             () -> new ScanTask(request, fragment, cpu, PAGE_BYTES, () -> false)

@@ -33,7 +33,8 @@ class QueuedScansTest {
                 Priority.HEAVY,
                 false,
                 Optional.empty(),
-                List.of());
+                List.of(),
+                Optional.empty());
         try (ThreadScheduler scheduler = new ThreadScheduler("test");
                 Worker worker = new Worker(
                         (_, _, _) -> Optional.empty(),

@@ -123,7 +123,8 @@ class ScanTaskTest {
                 Priority.NORMAL,
                 mayDecline,
                 Optional.empty(),
-                List.of());
+                List.of(),
+                Optional.empty());
         try (ShardStore store = new LuceneShardStore(System::nanoTime);
                 Shard shard = store.open(folder, new ShardStore.Settings(TARGET.index(), 0, 0, 1), _ -> {});
                 Readers readers = Readers.open((_, _, _) -> Optional.of(shard), TARGET, START);

@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
 public interface Readiness {
     Readiness NONE = new Readiness() {};
 
+    long LOOK_MILLIS = 200;
+
     /** For each large index that queries have read in the last seconds. */
     default List<Wishes> wishes() {
         return List.of();
@@ -34,6 +36,6 @@ public interface Readiness {
 
     /** Ends when one who waits should try again. */
     static CompletableFuture<Boolean> nextLook() {
-        return new CompletableFuture<Boolean>().completeOnTimeout(true, 200, TimeUnit.MILLISECONDS);
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }
 }

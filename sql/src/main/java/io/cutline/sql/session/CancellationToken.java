@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -23,6 +24,7 @@ final class CancellationToken implements AutoCloseable {
     private final Optional<Limit> byRole;
     private final long startNanos;
     private Optional<Scheduler.Timer> timer = Optional.empty();
+    private Optional<Long> deadlineNanos = Optional.empty();
     private CutlineException reason;
     private Consumer<CutlineException> stop = _ -> {};
 
@@ -48,13 +50,23 @@ final class CancellationToken implements AutoCloseable {
         if (byRole.isPresent()) {
             Duration left = Duration.ofMillis(byRole.get().value()).minusNanos(scheduler.nanoTime() - startNanos);
             if (timeout.isZero() || timeout.compareTo(left) >= 0) {
-                timer = Optional.of(scheduler.schedule(
-                        left.isNegative() ? Duration.ZERO : left,
-                        () -> cancel(byRole.get().describe())));
+                endAfter(
+                        Optional.of(left.isNegative() ? Duration.ZERO : left),
+                        byRole.get().describe());
                 return;
             }
         }
-        timer = timeout.isZero() ? Optional.empty() : Optional.of(scheduler.schedule(timeout, () -> cancel(cause)));
+        endAfter(timeout.isZero() ? Optional.empty() : Optional.of(timeout), cause);
+    }
+
+    private void endAfter(Optional<Duration> time, String cause) {
+        deadlineNanos = time.map(left -> scheduler.nanoTime() + TimeUnit.NANOSECONDS.convert(left));
+        timer = time.map(left -> scheduler.schedule(left, () -> cancel(cause)));
+    }
+
+    /** Empty if it has no time limit. */
+    Optional<Duration> timeLeft() {
+        return deadlineNanos.map(deadline -> Duration.ofNanos(deadline - scheduler.nanoTime()));
     }
 
     /** From any thread. */

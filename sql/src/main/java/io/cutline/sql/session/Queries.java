@@ -136,7 +136,7 @@ final class Queries implements QueryResult.Owner {
         transaction.keepViews(compiled.views());
         if (compiled.mode() == Statement.Mode.EXPLAIN) {
             try (snapshot) {
-                List<String> lines = host.engine().explain(bind(query.planned(), values, snapshot));
+                List<String> lines = host.engine().explain(bind(query.planned(), values, snapshot, watch));
                 watch.close();
                 return explained(lines, query.columns(), snapshot.report(), Execution.Stats.NONE);
             }
@@ -175,7 +175,7 @@ final class Queries implements QueryResult.Owner {
 
     private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot, CancellationToken watch) {
         try {
-            Engine.Query bound = bind(query.planned(), values, snapshot);
+            Engine.Query bound = bind(query.planned(), values, snapshot, watch);
             // Literals that were lifted are still in the tokens, and a query that has any has no other values.
             List<Expr.Literal> parameters = bound.params().subList(0, values.size());
             String zone = settings.get(Setting.TIME_ZONE);
@@ -200,7 +200,8 @@ final class Queries implements QueryResult.Owner {
     private Execution runAgain(Engine.Query first, Compiled compiled, CancellationToken watch) {
         Runnable release = charge(compiled.extraBytes());
         watch.onClose(_ -> release.run());
-        return host.engine().start(first.again(compiled.plan()));
+        return host.engine()
+                .start(first.again(compiled.plan()).withPatience(Engine.Query.patienceMillisFor(watch.timeLeft())));
     }
 
     /** Empty if it needs a newer cut than the transaction is tied to, or if the columns are no longer those that the client was told. */
@@ -305,7 +306,7 @@ final class Queries implements QueryResult.Owner {
     }
 
     /** The parameters are laid out as {@code Bound} describes. */
-    private Engine.Query bind(Planned planned, List<Object> values, Snapshot snapshot) {
+    private Engine.Query bind(Planned planned, List<Object> values, Snapshot snapshot, CancellationToken watch) {
         if (planned.compiled().needsPublic()
                 && settings.get(Setting.SEARCH_PATH).equals(Syntax.CATALOG_ONLY)) {
             throw ErrorCode.UNSUPPORTED.error("this statement is not supported without public on the search_path");
@@ -334,7 +335,8 @@ final class Queries implements QueryResult.Owner {
                 snapshot.cut(),
                 dynamicFilterMode,
                 host.caller().limit(Limit.Resource.QUERY_MEMORY),
-                planned.compiled().subqueryRisk() == SubqueryRisk.ANY_TIME);
+                planned.compiled().subqueryRisk() == SubqueryRisk.ANY_TIME,
+                Engine.Query.patienceMillisFor(watch.timeLeft()));
     }
 
     @Override

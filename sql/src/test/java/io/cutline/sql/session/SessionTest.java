@@ -176,6 +176,14 @@ class SessionTest extends OneSession {
     }
 
     @Test
+    void aQueryWaitsForAJoinIndexOnlyAQuarterOfItsTimeAndHalfAMinute() {
+        for (String timeout : List.of("8s", "5min", "0")) {
+            run("SET statement_timeout = '" + timeout + "'; " + QUERY);
+        }
+        assertThat(node.queries).extracting(query -> query.patienceMillis()).containsExactly(2_000L, 30_000L, 30_000L);
+    }
+
+    @Test
     void aRollbackUndoesSetAndAnyEndUndoesSetLocal() {
         assertThat(run("BEGIN; SET statement_timeout = 2000; ROLLBACK; SHOW statement_timeout"))
                 .endsWith("5min");
