@@ -1,6 +1,6 @@
 """Answers follow PostgreSQL 15, and a load or a write keeps its values. These cases give other rows or values without a word, or a false error, or never end.
-One line a case, numbered by its kind. A refusal counts as behaving: 0A000, a 400, or a load that exits with an error. So most cases can fail
-only on a build that has grouping sets, arrays, coercion, date formats and Parquet. Causes come from reading, and line numbers are 2b570f3's."""
+One line a case, numbered by its kind. A refusal is right only where a case expects it.
+Causes come from reading, and line numbers are 2b570f3's."""
 
 import base64
 import os
@@ -245,9 +245,8 @@ with Cluster(1, "512m", "-Dcutline.cores=2") as c:
     results += [(name, expected, write(c, f"doc{i}", *case)) for i, (name, *case, expected) in enumerate(DOCUMENTS)]
 wrong = 0
 for name, expected, got in results:
-    verdict = (
-        "ok     " if got == expected else "refused" if str(got).startswith(("ERROR 0A000", "REFUSED")) else "WRONG  "
-    )
+    refused_as_expected = expected == "ERROR 0A000" and str(got).startswith("ERROR 0A000")
+    verdict = "ok     " if got == expected or refused_as_expected else "WRONG  "
     wrong += verdict == "WRONG  "
     print(verdict, f"{name}: expected {expected}, got {str(got)[:200]}")
 print(f"BUG: {wrong} of {len(results)} cases differ" if wrong else "ok")

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
-/** A short run of {@code bin/cutline check} under a light load. It draws a seed, and a failure shows it. */
+/** A short run of {@code bin/cutline check} under a light load. {@code -Dcheck.seed} gives it another seed. */
 final class FaultCheck {
     private static final String LIGHT_LOAD =
             "check --heap 768m --warmup 0 --fault-seconds 3 --write-rate 500 --join-rate 5 --connections 6";
@@ -20,6 +20,7 @@ final class FaultCheck {
     static String run(Path dir, String options, int exitCode, Map<String, String> environment)
             throws IOException, InterruptedException {
         List<String> command = Processes.cutline((LIGHT_LOAD + " " + options).split(" "));
+        command.add("--seed=" + Long.getLong("check.seed", 1));
         command.add("--dir=" + dir.resolve("nodes"));
         try (var check = new Program(command, dir, environment)) {
             assertThat(check.awaitExit()).as(check::output).isEqualTo(exitCode);

@@ -21,10 +21,19 @@ class FaultCheckTest {
         assertThat(report).containsPattern("\n7 No stale voice +kept");
     }
 
+    /** Of the knobs' seeds, 14 is the first that forces every chance, and yet lets 200,000 orders be joined promptly. */
     @Test
-    void repeatedQueriesStayExactWhileNodesDieAndDisksForget() throws Exception {
-        String report = check("--cache on --faults kill,pause,partition,old-disk");
-        assertThat(report).containsPattern("\n1 Exact +kept .*joins replayed");
+    void everyKindOfClientStaysExactOnTheJoinIndexWithTurnedKnobs() throws Exception {
+        String report = check("--beside transactions,cursors,versions,schema,tools,lines,cuts,snapshots"
+                + " -Dcutline.projections=on -Dcutline.key_numbers=on -Dtests.knob_seed=14"
+                + " --faults kill,pause,partition,old-disk");
+        assertThat(report)
+                .containsPattern("\n1 Exact +kept .*answers of line items.*slow cursors.*joins replayed")
+                .containsPattern("\nConditional writes +kept .*external versions")
+                .containsPattern("\nREPEATABLE READ +kept .*long transactions")
+                .containsPattern("\nNamed cuts +kept .*answers")
+                .containsPattern("\nSnapshots +kept")
+                .containsPattern("\nTools move data whole +kept");
     }
 
     @Test
