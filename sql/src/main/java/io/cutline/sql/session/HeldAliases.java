@@ -1,6 +1,7 @@
 package io.cutline.sql.session;
 
 import com.google.common.collect.Maps;
+import io.cutline.core.data.Mapping;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
@@ -14,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** One session's view of the metadata. While its transaction holds a cut, the aliases and the views stay as they were. At a named cut, the aliases and the fields do. */
+/** One session's view of the metadata. While its transaction holds a cut, the aliases, the views and the fields that it has read stay as they were. At a named cut, the aliases and the fields do. */
 final class HeldAliases implements Catalog {
     private final Catalog current;
 
@@ -26,6 +29,9 @@ final class HeldAliases implements Catalog {
 
     /** Null unless they are held, which they may be before any cut is. */
     private volatile Map<String, SavedView> heldViews;
+
+    /** Of the indices that have been read at the held cut. A later field would change what {@code *} or a natural join means. */
+    private final Map<UUID, Mapping> heldMappings = new ConcurrentHashMap<>();
 
     /** Whether a statement has relied on them. */
     private boolean keepsViews;
@@ -83,6 +89,11 @@ final class HeldAliases implements Catalog {
         }
     }
 
+    /** Until {@link #letGo}, these gain no fields. */
+    void keepFields(List<IndexInfo> read) {
+        read.forEach(index -> heldMappings.putIfAbsent(index.uuid(), index.mapping()));
+    }
+
     /** The session sees these before anyone else does. */
     void show(List<ViewChange> changes) {
         uncommitted = changes;
@@ -90,6 +101,7 @@ final class HeldAliases implements Catalog {
 
     synchronized void letGo() {
         held = null;
+        heldMappings.clear();
         if (!keepsViews) {
             heldViews = null;
         }
@@ -127,7 +139,17 @@ final class HeldAliases implements Catalog {
         return current.holdsLease();
     }
 
-    private ClusterState asHeld(ClusterState now, String cutName) {
+    private IndexInfo withHeldFields(IndexInfo index) {
+        Mapping then = heldMappings.get(index.uuid());
+        return then != null
+                        && index.mapping().isNewerThan(then)
+                        && index.mapping().startsWith(then)
+                ? index.withMapping(then)
+                : index;
+    }
+
+    private ClusterState asHeld(ClusterState present, String cutName) {
+        ClusterState now = heldMappings.isEmpty() ? present : present.withEachIndex(this::withHeldFields);
         ClusterState then = held;
         boolean isCurrent = then == null || then.version() == now.version();
         Optional<NamedCut> named = cutName.isEmpty() ? Optional.empty() : NamedCut.readyAs(cutName, now);

@@ -133,7 +133,7 @@ final class Queries implements QueryResult.Owner {
         Snapshot snapshot =
                 transaction.isYetToHoldCut() ? vouchedSnapshot(query, clock, watch) : snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
-        transaction.keepViews(compiled.views());
+        transaction.keepMeaningOf(compiled);
         if (compiled.mode() == Statement.Mode.EXPLAIN) {
             try (snapshot) {
                 List<String> lines = host.engine().explain(bind(query.planned(), values, snapshot, watch));
@@ -251,6 +251,9 @@ final class Queries implements QueryResult.Owner {
             Optional<List<IndexInfo>> indices = indicesOf(query);
             try {
                 if (indices.isPresent()) {
+                    if (indices.get().isEmpty() && query.planned().compiled().needsLease()) {
+                        transaction.holdCutForViews(watch);
+                    }
                     Snapshot snapshot = transaction.snapshot(
                             indices.get(), query.planned().compiled().aliasedIn(indices.get()), watch);
                     Optional<List<IndexInfo>> fitted = fit(query, snapshot, watch);

@@ -4,7 +4,6 @@ import io.cutline.core.ErrorCode;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.SavedView;
 import io.cutline.net.state.ViewChange;
 import io.cutline.sql.Session;
 import io.cutline.sql.ViewStore;
@@ -216,12 +215,22 @@ final class Transaction {
                 && !settings.get(Setting.TRANSACTION_ISOLATION).startsWith("read ");
     }
 
+    /** For a statement that reads views and no index. They will be held, and so must not be older than the rows that are read later. */
+    void holdCutForViews(CancellationToken watch) {
+        if (isYetToHoldCut()
+                && settings.get(Setting.CUT).isEmpty()
+                && host.catalog().state().indices().values().stream().anyMatch(IndexInfo::open)) {
+            take(List.of(), 0, watch).close();
+        }
+    }
+
     /** A cut that covers these indices, from after that version of the metadata. Unless it is named, the connection has read no newer. */
     Snapshot snapshot(List<IndexInfo> indices, long leastVersion, CancellationToken watch) {
         hasQueried = true;
-        if (indices.isEmpty()) {
-            return Snapshot.NONE;
-        }
+        return indices.isEmpty() ? Snapshot.NONE : take(indices, leastVersion, watch);
+    }
+
+    private Snapshot take(List<IndexInfo> indices, long leastVersion, CancellationToken watch) {
         indices.forEach(IndexInfo::requireWhole);
         String asked = settings.get(Setting.CUT);
         Cuts.Wanted wanted = new Cuts.Wanted(
@@ -271,10 +280,13 @@ final class Transaction {
         return held != null || isRepeatable();
     }
 
-    /** For a statement that will run. If reads are repeatable, its views and those that are held stay as they are to the end. */
-    void keepViews(List<SavedView> read) {
+    /** For a statement that will run. If reads are repeatable, its fields, its views and those that are held stay as they are to the end. */
+    void keepMeaningOf(Compiled statement) {
         if (held != null || isRepeatable()) {
-            host.aliases().keepViews(read);
+            host.aliases().keepViews(statement.views());
+        }
+        if (held != null) {
+            host.aliases().keepFields(statement.indices());
         }
     }
 

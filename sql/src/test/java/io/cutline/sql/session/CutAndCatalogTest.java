@@ -98,6 +98,38 @@ class CutAndCatalogTest {
     }
 
     @Test
+    void heldViewsAreNoOlderThanTheCut() {
+        run(other, "CREATE VIEW rates AS VALUES (90)");
+        run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        run(session, "TABLE rates");
+        run(other, "CREATE OR REPLACE VIEW rates AS VALUES (95)");
+        run(other, "TABLE orders");
+        long afterTheChange = node.queries.getLast().cut().id();
+
+        run(session, "TABLE orders");
+
+        assertThat(node.queries.getLast().cut().id()).isLessThan(afterTheChange);
+    }
+
+    @Test
+    void anIndexThatWasReadGainsNoFieldUntilTheTransactionEnds() {
+        node.create("a", "k long, note keyword");
+        node.create("b", "k long");
+        node.create("unread", "k long");
+        String join = "SELECT count(*) FROM a NATURAL JOIN b";
+        run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        String first = planOf(join);
+        node.remap("b", "k long, note keyword");
+        node.remap("unread", "k long, note keyword");
+        run(other, join);
+
+        assertThat(planOf(join)).isEqualTo(first);
+        assertThat(planOf("TABLE unread")).contains("note");
+        run(session, "COMMIT");
+        assertThat(planOf(join)).contains("note");
+    }
+
+    @Test
     void aYoungerViewIsHeldOnceItIsRead() {
         run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
         run(session, "TABLE buyers");
