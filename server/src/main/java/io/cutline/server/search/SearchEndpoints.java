@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -180,7 +181,12 @@ public final class SearchEndpoints {
         if (ofAll
                 && Stream.of("cut", "explain_cut")
                         .allMatch(name -> request.param(name).isEmpty())) {
-            return countNow.answer(request);
+            // It waits for leaders, which may be silent for longer than the request has.
+            return Reading.of(catalog, cuts, sessions, request, reading -> {
+                var reply = CompletableFuture.supplyAsync(() -> countNow.answer(request), Thread::startVirtualThread);
+                reading.await(reply, Duration.ofMillis(50));
+                return reply.join();
+            });
         }
         body.put("size", 0).put("track_total_hits", true);
         return answer(request, reading -> {
