@@ -57,3 +57,4 @@ SELECT m.id, (SELECT count(*) FROM sales WHERE qty IN ('1.0', m.rating)) FROM ma
 SELECT country FROM makers GROUP BY 1 HAVING 2 IN ('2.0', count(*) * 1.5)
 error SELECT id FROM makers WHERE id IN ('1.0', rating)
 SELECT ('  {"a": 1} '::json #> '{}')::text, (' "b" '::json #> '{}')::text, (' 1.50 '::json #> '{}')::text
+SELECT x::json #>> '{}' FROM (VALUES (' true '), (' 1.50 '), (' null '), (' "a" '), (' [1] ')) v (x)

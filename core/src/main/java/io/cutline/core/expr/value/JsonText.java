@@ -92,7 +92,7 @@ public final class JsonText {
         return read(json, parser -> switch (parser.currentToken()) {
             case VALUE_STRING -> parser.getText();
             case VALUE_NULL -> null;
-            default -> value(json, parser);
+            default -> json;
         });
     }
 
