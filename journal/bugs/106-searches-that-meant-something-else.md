@@ -10,4 +10,4 @@ A second test found that the headers of an `_msearch` still dropped options by n
 
 **Test.** `SearchTest` and its `SearchMeanings`, which compare with a real OpenSearch.
 
-**Left.** Aggregations count an address's spellings apart. A stored template with `hidden` still makes visible indices, since sinks would drop the writes if it failed.
+**Left.** [Buckets and `null_value`](buckets-unlike-opensearchs.md) have their own entry. A stored template with `hidden` still makes visible indices, since sinks would drop the writes if it failed.

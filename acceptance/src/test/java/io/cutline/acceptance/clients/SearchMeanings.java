@@ -64,7 +64,42 @@ record SearchMeanings(String name, String mappings, List<String> values, List<St
                         .asking("{'prefix': {'f': {'value': 'ärg', 'case_insensitive': true}}}")
                         .asking("{'wildcard': {'f': {'value': 'ä*', 'case_insensitive': true}}}"),
                 ordered(),
-                halfHours("calendar_interval"),
+                halfHours("calendar_interval", "1h"),
+                halfHours("fixed_interval", "1h"),
+                halfHours("fixed_interval", "20m"),
+                of(
+                                "quarter-to",
+                                "'date'",
+                                "'2024-04-06T13:20Z' '2024-04-06T14:05Z' '2024-04-06T14:20Z' '2024-09-28T13:50Z' '2024-09-28T14:05Z'")
+                        .aggregating("date_histogram", ", 'fixed_interval': '3h', 'time_zone': 'Pacific/Chatham'"),
+                of("odd-hour", "'date'", "'1950-01-01T11:20Z' '1950-01-01T11:40Z' '1950-01-01T12:10Z'")
+                        .aggregating("date_histogram", ", 'calendar_interval': '1h', 'time_zone': 'Pacific/Apia'"),
+                of("odd-minute", "'date'", "'1972-01-07T00:44:20Z' '1972-01-07T00:44:40Z'")
+                        .aggregating("date_histogram", ", 'calendar_interval': '1m', 'time_zone': 'Africa/Monrovia'"),
+                of("empty-whole", "'long', 'null_value': 7", "'' null 1").comparing("7"),
+                of("empty-cents", "'scaled_float', 'scaling_factor': 100, 'null_value': 7", "'' null 1")
+                        .comparing("7"),
+                of("empty-elements", "'double', 'null_value': 7, 'meta': {'array': 'true'}", "'' ['',1] [1]")
+                        .comparing("7"),
+                of("quoted-null", "'long', 'null_value': '7', 'coerce': false", "null 1")
+                        .comparing("7"),
+                of(
+                                "quoted-null-lax",
+                                "'long', 'null_value': '7', 'coerce': false, 'ignore_malformed': true",
+                                "'' null 1")
+                        .comparing("7"),
+                of(
+                                "spelled-addresses",
+                                "'ip'",
+                                "'2001:DB8::1' '2001:db8:0::1' '10.0.0.1' '::FFFF:a00:1' '::ffff:10.0.0.1' '9.0.0.1' '255.0.0.16' '::'"
+                                        + " '::1.2.3.4' '::102:304' '1:2:3:4:5:6:7::' '::2:3:4:5:6:7:8' '1:2:3:4:5:6:1.2.3.4' '00001::'"
+                                        + " '1:0:0:2:0:0:3:4' null")
+                        .aggregating("terms", ", 'size': 20, 'missing': '0::0'")
+                        .aggregating("cardinality", "")
+                        .searching(
+                                "{'size': 0, 'aggs': {'a': {'terms': {'field': 'f', 'size': 4}, 'aggs': {'b': {'terms': {'field': 'f'}}}}}}"),
+                of("arrays-of-addresses", "'ip', 'meta': {'array': 'true'}", "['10.0.0.1','::ffff:a00:1'] ['9.0.0.1']")
+                        .aggregating("terms", ""),
                 of(
                                 "ordered-addresses",
                                 "'ip'",
@@ -82,20 +117,11 @@ record SearchMeanings(String name, String mappings, List<String> values, List<St
                 name, "{'properties': {'f': {'type': " + type + "}}}", words(values), new ArrayList<>());
     }
 
-    /** Those that still get another answer than OpenSearch's. */
-    static Stream<SearchMeanings> unlike() {
-        return Stream.of(
-                halfHours("fixed_interval"),
-                of("empty-number", "'long', 'null_value': 7", "'' null 1").asking("{'term': {'f': 7}}"),
-                of("tied-addresses", "'ip'", "'10.0.0.1' '9.0.0.1'").aggregating("terms", ""),
-                of("spelled-addresses", "'ip'", "'2001:DB8::1' '2001:db8:0::1'").aggregating("cardinality", ""));
-    }
-
     /** The clocks go back by half an hour, and later forward. */
-    private static SearchMeanings halfHours(String interval) {
-        String hourly = ", '" + interval + "': '1h', 'time_zone': 'Australia/Lord_Howe'";
+    private static SearchMeanings halfHours(String interval, String length) {
+        String hourly = ", '" + interval + "': '" + length + "', 'time_zone': 'Australia/Lord_Howe'";
         return of(
-                        "half-hours-" + interval,
+                        "half-hours-" + interval + length,
                         "'date'",
                         "'2024-04-06T13:10Z' '2024-04-06T14:40Z' '2024-04-06T15:10Z' '2024-04-06T15:40Z'"
                                 + " '2024-10-05T15:10Z' '2024-10-05T15:40Z' '2024-10-05T16:10Z'")

@@ -72,13 +72,20 @@ class SearchTest {
         assertThat(meanings.differences(rest, openSearch.rest())).isEmpty();
     }
 
-    /** Once one is fixed, move it to {@link SearchMeanings#all}. */
+    /** OpenSearch ignores the minus in each of these, and so would delete what the request spares. */
     @ParameterizedTest
-    @MethodSource("io.cutline.acceptance.clients.SearchMeanings#unlike")
-    void expectedToFailTheseMeanWhatTheyDoInOpenSearch(SearchMeanings meanings) {
-        assertThat(meanings.differences(rest, openSearch.rest()))
-                .isNotEmpty()
-                .allMatch(each -> each.contains(", but got "));
+    @ValueSource(strings = {"spared-*,-on-hold", "spared-1,spared-2,-spared-1*", "spared-2*,on-hold,-spared-1"})
+    void aMinusTakesAwayEveryIndexOfThatName(String names) {
+        rest.put("/spared-1", json("{'aliases': {'on-hold': {}}}"));
+        rest.put("/spared-2", "{}");
+        rest.put("/spared-1/_doc/1", "{}").require();
+        rest.put("/spared-2/_doc/1", "{}").require();
+
+        rest.post("/" + names + "/_delete_by_query", json("{'query': {'match_all': {}}}"))
+                .require();
+
+        assertThat(rest.get("/spared-1/_doc/1").status()).isEqualTo(200);
+        assertThat(rest.get("/spared-2/_doc/1").status()).isEqualTo(404);
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.cutline.core.data;
 
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 
 /** What a mapping may say of a field beside its type. Each changes which value a source gives, so none can be changed later. */
@@ -43,5 +44,12 @@ public enum FieldOption {
      * before this option existed lacks it, as with {@link #COERCE}.
      */
     @Tag(10)
-    DECIMAL
+    DECIMAL,
+    /**
+     * In a number, an empty string is the {@link #NULL_VALUE} too, and that may itself be a string whatever {@link #COERCE} says. A field
+     * that was mapped before this option existed lacks it.
+     */
+    @Since(8)
+    @Tag(11)
+    EMPTY_TAKES_NULL_VALUE
 }

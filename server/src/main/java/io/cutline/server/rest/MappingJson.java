@@ -11,6 +11,7 @@ import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.server.http.Json;
 import io.cutline.shard.document.DocumentParser;
 import java.util.ArrayList;
@@ -72,6 +73,9 @@ final class MappingJson {
 
     /** False in a field without {@link FieldOption#DECIMAL}, so that a copy of its mapping rounds as it does. */
     private static final String BY_DIGITS = "round_by_digits";
+
+    /** Likewise, for {@link FieldOption#EMPTY_TAKES_NULL_VALUE}. */
+    static final String EMPTY_TAKES_NULL_VALUE = "empty_takes_null_value";
 
     /** False where documents may be older than {@code dynamic}. A request states it for documents that were copied in. */
     private static final String ALWAYS_DYNAMIC = "always_dynamic";
@@ -215,11 +219,11 @@ final class MappingJson {
         if (type == FieldType.SCALED_FLOAT && !options.containsKey(FieldOption.SCALING_FACTOR)) {
             throw ErrorCode.BAD_DOCUMENT.error("field [", name, "] needs a scaling_factor");
         }
-        boolean isDecimal = new Mapping.Field(name, type, options).scale().isPresent();
-        boolean byDigits = definition.has(BY_DIGITS)
-                ? flag(definition, BY_DIGITS, name)
-                : existing.field(name).stream().allMatch(known -> known.has(FieldOption.DECIMAL));
-        set(options, FieldOption.DECIMAL, isDecimal && byDigits);
+        Mapping.Field given = new Mapping.Field(name, type, options);
+        boolean byDigits = isWanted(FieldOption.DECIMAL, BY_DIGITS, name, definition);
+        set(options, FieldOption.DECIMAL, byDigits && given.scale().isPresent());
+        boolean emptyIsNull = isWanted(FieldOption.EMPTY_TAKES_NULL_VALUE, EMPTY_TAKES_NULL_VALUE, name, definition);
+        set(options, FieldOption.EMPTY_TAKES_NULL_VALUE, emptyIsNull && isNumberWithNullValue(given));
         fields.add(new Mapping.Field(name, type, options));
         Map<FieldOption, String> passedOn = new EnumMap<>(Map.of(FieldOption.SUB_FIELD, ""));
         set(passedOn, FieldOption.ARRAY, options.containsKey(FieldOption.ARRAY));
@@ -232,13 +236,26 @@ final class MappingJson {
         }
     }
 
+    /** For an option that new fields have unasked, once every node knows it. A field that was mapped without it stays so. */
+    private boolean isWanted(FieldOption option, String key, String name, ObjectNode definition) {
+        return definition.has(key)
+                ? flag(definition, key, name)
+                : existing.field(name)
+                        .map(known -> known.has(option))
+                        .orElse(option != FieldOption.EMPTY_TAKES_NULL_VALUE || WireLevel.allows(8));
+    }
+
+    private static boolean isNumberWithNullValue(Mapping.Field field) {
+        return field.has(FieldOption.NULL_VALUE) && field.storedType().isNumber();
+    }
+
     private static void addOption(
             String name, FieldType type, ObjectNode definition, String key, Map<FieldOption, String> options) {
         JsonNode value = definition.get(key);
         String text = value.asText();
         boolean fits = true;
         switch (key) {
-            case "type", "fields", "coerce" -> {}
+            case "type", "fields", "coerce", EMPTY_TAKES_NULL_VALUE -> {}
             case BY_DIGITS -> fits = type == FieldType.SCALED_FLOAT;
             case "meta" -> {
                 ObjectNode meta = Json.asObject(value, "meta");
@@ -359,9 +376,12 @@ final class MappingJson {
         if (field.scale().isPresent() && !field.has(FieldOption.DECIMAL)) {
             node.put(BY_DIGITS, false);
         }
+        if (isNumberWithNullValue(field) && !field.has(FieldOption.EMPTY_TAKES_NULL_VALUE)) {
+            node.put(EMPTY_TAKES_NULL_VALUE, false);
+        }
         field.options().forEach((option, value) -> {
             switch (option) {
-                case COERCE, SUB_FIELD, NESTING, DECIMAL -> {}
+                case COERCE, SUB_FIELD, NESTING, DECIMAL, EMPTY_TAKES_NULL_VALUE -> {}
                 case COERCE_WITH_LOSS -> node.put("coerce", true);
                 case ARRAY -> node.putObject("meta").put("array", "true");
                 case IGNORE_MALFORMED -> node.put(name(option), true);

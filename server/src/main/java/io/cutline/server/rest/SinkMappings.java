@@ -38,6 +38,10 @@ final class SinkMappings {
 
     /** Refuses a template that a node of an earlier build could not use, for as long as the cluster may have one. */
     static void requireUsableByAll(JsonNode mappings) {
+        if (!WireLevel.allows(8) && mappings.findValue(MappingJson.EMPTY_TAKES_NULL_VALUE) != null) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    WireLevel.describeNeed("a template with " + MappingJson.EMPTY_TAKES_NULL_VALUE, 8));
+        }
         if (!WireLevel.allows(ADAPTED_SINCE)
                 && (mappings.path("date_detection").asText().equals("false")
                         || countFields(mappings) > Mapping.MAX_FIELDS

@@ -5,25 +5,55 @@ import com.google.common.primitives.Ints;
 import io.cutline.core.data.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** An {@code ip} is kept as it was written, and {@code ::ffff:10.0.0.1} and {@code ::ffff:a00:1} are the address 10.0.0.1. */
 final class Addresses {
+    /** The two hexadecimal digits of each byte, in turn. */
+    private static final String BYTES =
+            IntStream.range(0, 256).mapToObj("%02x"::formatted).collect(Collectors.joining());
+
     private Addresses() {}
 
-    /** A text that sorts as the address does: all its groups, each with four digits. */
-    static Sql sortKey(Sql address) {
+    /** A text that is the same for every spelling, and sorts as the address does: all eight groups, each with four digits. */
+    static Sql keyOf(Sql address) {
+        Sql bare = Sql.of("lower(btrim(?, '[]'))", address);
+        Sql inHex = Sql.of(
+                "CASE WHEN strpos(?, '.') = 0 THEN ? ELSE rtrim(?, '0123456789.') || ? END",
+                address,
+                bare,
+                bare,
+                twoGroups(Sql.of("split_part(?, ':', -1)", bare)));
         Sql groups = Sql.of(
-                "CASE WHEN strpos(?, ':') = 0 THEN '0:0:0:0:0:ffff:' || ?"
-                        + " ELSE replace(lower(btrim(?, '[]')), '::', ':' || repeat('0:', 8 - regexp_count(?, ':'))) END",
-                address,
-                address,
+                "replace(?, '::', ':' || repeat('0:', 8 - regexp_count(?, ':') - least(strpos(?, '.'), 1)))",
+                inHex,
                 address,
                 address);
         return Sql.of(
-                "regexp_replace('0000' || regexp_replace(?, '[:.]', ':0000', 'g'), ?, ?, 'g')",
+                "CASE WHEN strpos(?, ':') = 0 THEN '0000:0000:0000:0000:0000:ffff:' || ?"
+                        + " ELSE regexp_replace('0000' || replace(?, ':', ':0000'), ?, ?, 'g') END",
+                address,
+                twoGroups(address),
                 groups,
                 Sql.text("[0-9a-f]*([0-9a-f]{4})"),
                 Sql.text("\\1"));
+    }
+
+    private static Sql twoGroups(Sql dotted) {
+        Sql[] bytes = IntStream.rangeClosed(1, 4)
+                .mapToObj(place -> Sql.of(
+                        "substr(?, 2 * CAST(split_part(?, '.', ?) AS integer) + 1, 2)",
+                        Sql.text(BYTES),
+                        dotted,
+                        Sql.number(place)))
+                .toArray(Sql[]::new);
+        return Sql.of("? || ? || ':' || ? || ?", bytes);
+    }
+
+    /** The shortest spelling of what {@link #keyOf} gave. */
+    static String spellingOf(String key) {
+        return InetAddresses.toAddrString(InetAddresses.forString(key));
     }
 
     static Sql isAnyOf(Field field, List<String> terms) {

@@ -6,16 +6,14 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.core.expr.value.Zones;
 import io.cutline.server.rest.TimeValue;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneRules;
 import java.util.Comparator;
 import java.util.List;
@@ -134,50 +132,69 @@ record DateBuckets(
 
     @Override
     public Sql keyOf(Sql value) {
-        ZoneRules rules = dates.text().zone().getRules();
-        Duration shift = rules.isFixedOffset()
-                ? offset.minusSeconds(rules.getOffset(Instant.EPOCH).getTotalSeconds())
-                : offset;
-        if (rules.isFixedOffset()
+        Duration shift = shift();
+        if (rules().isFixedOffset()
                 && unit.filter(known -> known.compareTo(CalendarUnit.DAY) > 0).isEmpty()) {
             return Sql.of("date_bin(?, ?, ?)", interval(length), value, Sql.value(Type.TIMESTAMPTZ, micros(shift)));
         }
-        Sql zone = Sql.text(
-                rules.isFixedOffset()
-                        ? "UTC"
-                        : Zones.unambiguousName(
-                                Zones.ofSetting(dates.text().zone().getId())));
+        Sql zone = Sql.text(Zones.unambiguousName(zone()));
         Sql shifted = shift.isZero() ? value : Sql.of("(? - ?)", value, interval(shift));
         Sql start = unit.map(known -> Sql.of("date_trunc(?, ?, ?)", Sql.text(known.label()), shifted, zone))
                 .orElseGet(() -> Sql.of("date_bin(?, ?, timestamp '1970-01-01', ?)", interval(length), shifted, zone));
-        if (mayStartInMidHour()) {
-            start = Sql.of("date_trunc('hour', ?, ?)", start, zone);
+        if (isHourOrMinute()) {
+            Sql again =
+                    Sql.of("date_trunc(?, ?, ?)", Sql.text(unit.orElseThrow().label()), start, zone);
+            start = hasOddChangeSince1970()
+                    ? again
+                    : Sql.of("CASE WHEN ? < timestamptz '1970-01-02 00:00Z' THEN ? ELSE ? END", shifted, again, start);
         }
         return shift.isZero() ? start : Sql.of("(? + ?)", start, interval(shift));
     }
 
-    /** After clocks change by part of an hour, the rest of that hour belongs to the one before. So its start is truncated again. */
-    private boolean mayStartInMidHour() {
-        return unit.equals(Optional.of(CalendarUnit.HOUR))
-                && dates.text().zone().getRules().getTransitions().stream()
-                        .anyMatch(change -> change.toEpochSecond() > 0
-                                && change.getDuration().toMinutesPart() != 0);
+    private ZoneRules rules() {
+        return dates.text().zone().getRules();
+    }
+
+    /** In which times are rounded. A fixed offset is part of the {@link #shift}. */
+    private Zone zone() {
+        return rules().isFixedOffset()
+                ? Zone.UTC
+                : Zones.ofSetting(dates.text().zone().getId());
+    }
+
+    /** What is taken from a time before it is rounded, and added afterwards. */
+    private Duration shift() {
+        return rules().isFixedOffset()
+                ? offset.minusSeconds(rules().getOffset(Instant.EPOCH).getTotalSeconds())
+                : offset;
+    }
+
+    /** After clocks change by part of such a unit, the rest of that unit belongs to the one before. So its start is truncated again. */
+    private boolean isHourOrMinute() {
+        return unit.filter(known -> known == CalendarUnit.HOUR || known == CalendarUnit.MINUTE)
+                .isPresent();
+    }
+
+    /** Nearly every zone had one earlier. */
+    private boolean hasOddChangeSince1970() {
+        return rules().getTransitions().stream()
+                .anyMatch(change ->
+                        change.toEpochSecond() > 0 && change.getDuration().toSeconds() % length.toSeconds() != 0);
     }
 
     /** As {@link #keyOf}. */
     private long keyAt(long micros) {
         long start = startAt(micros);
-        return mayStartInMidHour() ? startAt(start) : start;
+        return isHourOrMinute() ? startAt(start) : start;
     }
 
     private long startAt(long micros) {
+        if (unit.isEmpty()) {
+            return zone().bin(new Interval(0, 0, micros(length)), micros - micros(shift()), 0) + micros(shift());
+        }
         ZonedDateTime time =
                 Dates.instantOf(micros).minus(offset).atZone(dates.text().zone());
-        ZonedDateTime start = unit.map(known -> known.startOf(time)).orElseGet(() -> {
-            LocalDateTime local = time.toLocalDateTime();
-            long past = Math.floorMod(Dates.microsOf(local.toInstant(ZoneOffset.UTC)), micros(length));
-            return ZonedDateTime.ofLocal(local.minus(past, ChronoUnit.MICROS), time.getZone(), time.getOffset());
-        });
+        ZonedDateTime start = unit.get().startOf(time);
         // A start that the clocks skipped is the moment when they did.
         Instant first = start.isAfter(time)
                 ? time.getZone()

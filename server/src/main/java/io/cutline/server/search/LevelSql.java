@@ -1,7 +1,6 @@
 package io.cutline.server.search;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.FieldType;
 import io.cutline.plan.algebra.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,12 +84,7 @@ record LevelSql(Level level, Targets targets, List<Sql> conditions, List<Optiona
 
     private Sql sortKey(Bucketing.Order order) {
         return switch (order.by()) {
-            case "_key" -> {
-                Sql key = key(level.path().size() - 1);
-                boolean isAddress =
-                        level.path().getLast().input().field().mapped().type() == FieldType.IP;
-                yield sorted(isAddress ? Addresses.sortKey(key) : key, order, false);
-            }
+            case "_key" -> sorted(key(level.path().size() - 1), order, false);
             case "_count" -> sorted(Sql.of("count(*)"), order, false);
             default ->
                 level.metrics().stream()

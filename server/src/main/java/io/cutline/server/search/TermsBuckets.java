@@ -66,6 +66,8 @@ record TermsBuckets(Input input, OptionalLong size, long leastCount, List<Order>
             json.writeStringField("key_as_string", flag.toString());
         } else if (input.field().kind() == Field.Kind.DATE) {
             dates.writeKey(json, (Long) key);
+        } else if (input.isAddress()) {
+            json.writeStringField("key", Addresses.spellingOf((String) key));
         } else {
             json.writePOJOField("key", key);
         }

@@ -51,6 +51,7 @@ final class FieldValues {
     private final boolean isArray;
     private final boolean coerces;
     private final boolean mayLose;
+    private final boolean emptyIsNull;
     private final boolean ignoresMalformed;
     private final int ignoreAbove;
     private final double scalingFactor;
@@ -68,6 +69,7 @@ final class FieldValues {
         isArray = field.has(FieldOption.ARRAY);
         coerces = field.has(FieldOption.COERCE);
         mayLose = field.has(FieldOption.COERCE_WITH_LOSS);
+        emptyIsNull = coerces && field.has(FieldOption.EMPTY_TAKES_NULL_VALUE);
         ignoresMalformed = field.has(FieldOption.IGNORE_MALFORMED);
         String above = field.options().get(FieldOption.IGNORE_ABOVE);
         ignoreAbove = above == null ? Integer.MAX_VALUE : Integer.parseInt(above);
@@ -75,17 +77,20 @@ final class FieldValues {
         scale = field.scale();
         formats =
                 field.has(FieldOption.FORMAT) ? new DateFormats(field.options().get(FieldOption.FORMAT)) : null;
-        withLoss = ignoresMalformed && coerces && !mayLose ? withLoss(field) : null;
+        withLoss = ignoresMalformed && coerces && !mayLose ? with(FieldOption.COERCE_WITH_LOSS) : null;
         nullValue = field.has(FieldOption.NULL_VALUE) ? readNullValue() : null;
     }
 
-    private static FieldValues withLoss(Mapping.Field field) {
+    private FieldValues with(FieldOption option) {
         Map<FieldOption, String> options = new EnumMap<>(field.options());
-        options.put(FieldOption.COERCE_WITH_LOSS, "");
+        options.put(option, "");
         return new FieldValues(new Mapping.Field(field.name(), field.type(), options));
     }
 
     private Object readNullValue() {
+        if (!coerces && field.has(FieldOption.EMPTY_TAKES_NULL_VALUE)) {
+            return with(FieldOption.COERCE).nullValue;
+        }
         String object = "{\"\":" + field.options().get(FieldOption.NULL_VALUE) + "}";
         return Json.readObject(object.getBytes(StandardCharsets.UTF_8), json -> {
             json.nextToken();
@@ -124,7 +129,8 @@ final class FieldValues {
     /** The value at the current token, or null if that counts as missing. The parser does not move. */
     Object read(JsonParser json) throws IOException {
         JsonToken token = json.currentToken();
-        if (token == JsonToken.VALUE_NULL) {
+        if (token == JsonToken.VALUE_NULL
+                || (emptyIsNull && token == JsonToken.VALUE_STRING && json.getTextLength() == 0)) {
             return nullValue;
         }
         if (token == JsonToken.START_ARRAY) {

@@ -11,6 +11,9 @@ final class SavedMappings {
     /** Changes the mapping of a backup in place. */
     static void spellOut(JsonNode mappings, int format) {
         parts(mappings).toList().forEach(part -> {
+            if (format < 4 && part.has("null_value")) {
+                part.put("empty_takes_null_value", false);
+            }
             if (format == 2) {
                 roundAsDouble(part);
             } else if (part.has("dynamic") && !part.has("always_dynamic")) {

@@ -78,13 +78,34 @@ public final class Zone {
         return unit.micros > 0 ? shift(start, -offset) : toInstant(start);
     }
 
-    /** Bins the local time. The start keeps the instant's offset if it can, so an hour that the clocks repeat stays two hours. */
+    /**
+     * Bins the local time. A bin begins each time that the clocks show its start or skip that, and lasts until the next does. So an
+     * hour that they repeat stays two hours.
+     */
     public long bin(Interval stride, long instant, long localOrigin) {
         long offset = offsetSeconds(instant);
         long start = Times.bin(stride, shift(instant, offset), localOrigin);
         long sameOffset = shift(start, -offset);
-        boolean isShort = stride.days() == 0 && stride.micros() <= Unit.HOUR.micros;
-        return isShort || offsetSeconds(sameOffset) == offset ? sameOffset : toInstant(start);
+        long earlier = Math.max(sameOffset, instant - DAY);
+        long earlierOffset = offsetSeconds(earlier);
+        if (earlierOffset > offset) {
+            return bin(stride, changeBetween(earlier, instant) - 1, localOrigin);
+        } else if (earlierOffset == offset && earlier == sameOffset) {
+            return sameOffset;
+        }
+        long shown = toInstant(start);
+        return toLocal(shown) == start ? shown : changeBetween(shown - DAY, shown);
+    }
+
+    /** The first instant with the offset of {@code after}, which is not that of {@code before}. */
+    private long changeBetween(long before, long after) {
+        long middle = before + (after - before) / 2;
+        if (middle == before) {
+            return after;
+        }
+        return offsetSeconds(middle) == offsetSeconds(after)
+                ? changeBetween(before, middle)
+                : changeBetween(middle, after);
     }
 
     static long shift(long timestamp, long seconds) {

@@ -1,0 +1,43 @@
+package io.cutline.server.rest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.WireLevel;
+import io.cutline.server.http.Json;
+import io.cutline.shard.document.DocumentParser;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class MappingJsonTest {
+    private static final String WITH_NULL_VALUE = """
+            {"properties": {"n": {"type": "long", "null_value": 7}}}""";
+
+    @AfterEach
+    void finishUpgrade() {
+        WireLevel.startProcessAt(WireLevel.NEWEST);
+    }
+
+    private static Mapping parse(String json, Mapping existing) {
+        return existing.with(MappingJson.parse(Json.parse(json.getBytes(UTF_8), "a mapping"), existing));
+    }
+
+    private static Object valueOfEmptyText(Mapping mapping) {
+        return new DocumentParser(mapping).parse("{\"n\": \"\"}".getBytes(UTF_8))[0];
+    }
+
+    @Test
+    void aFieldFromBeforeTheUpgradeReadsEmptyTextAsItsLogDid() {
+        WireLevel.startProcessAt(7);
+        Mapping earlier = parse(WITH_NULL_VALUE, Mapping.EMPTY);
+        finishUpgrade();
+
+        assertThat(valueOfEmptyText(earlier)).isNull();
+        assertThat(valueOfEmptyText(parse(WITH_NULL_VALUE, Mapping.EMPTY))).isEqualTo(7L);
+        assertThat(parse(WITH_NULL_VALUE, earlier)).as("sent again").isEqualTo(earlier);
+        assertThat(parse(MappingJson.render(earlier).toString(), Mapping.EMPTY))
+                .as("copied")
+                .isEqualTo(earlier);
+    }
+}
