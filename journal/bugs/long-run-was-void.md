@@ -37,6 +37,6 @@ Logs were 402 MB of it, and none was beyond its bound. At a tenth of the rate th
 No query to a sound node failed, p99 was 38.5 ms, the oldest cut 1.9 s and the longest stall of writes 1.2 s. From the second quarter to the last, memory grew by 7% and the disk by 12%, while threads and files stayed level.
 
 **The script still said `BUG`,** because a bulk to a sound node failed. Every bulk that failed had gone to the latest fault's victim. But after two of the partitions, the victim turned bulks away for up to 0.3 s after its network was back, when it already counts as sound.
-We suppose that its door was still full of the writes that had waited for a leader. The script was not changed, and the run was not repeated.
+[Its door took the writes that had waited for a flood](k49-refused-after-a-partition.md). The script was not changed, and the run was not repeated.
 
 `buyer`'s p99 rose from 34 ms to 124 in the course of the run, as the rows that the clients read doubled.

@@ -15,7 +15,8 @@ import java.util.function.LongSupplier;
  *
  * <p>It takes everything until writes queue. From then on it keeps no more under way to a group than that group has answered in
  * the last {@link #WAIT_NANOS}, so by Little's law a write that is taken waits about that long, whatever is offered. A group that
- * has stopped answering has a fault, which refusing others' writes would not mend, and is left out.
+ * has stopped answering has a fault, which refusing others' writes would not mend, and is left out. When it answers again,
+ * what it has gathered meanwhile is no flood either, for as long as that shrinks.
  *
  * <p>A small bulk, or a single write, costs by its number and not by its bytes. So those are also counted, and judged apart.
  *
@@ -89,6 +90,9 @@ final class WriteWindow {
         /** What was under way then. */
         long bytesWhenLate;
 
+        /** How much of what is under way is put down to its having stopped. */
+        long gatheredBytes;
+
         Group(long now) {
             answeredNanos = now;
         }
@@ -126,10 +130,18 @@ final class WriteWindow {
         }
 
         boolean isFull(long now) {
-            return bytesUnderWay > windowAt(now);
+            return countedBytes() > windowAt(now);
         }
 
-        void answered(Sent sent, long now) {
+        long countedBytes() {
+            return Math.max(0, bytesUnderWay - gatheredBytes);
+        }
+
+        /** Half of each answer works off what was gathered, and half makes room for new writes. */
+        void answered(Sent sent, boolean hadStopped, long now) {
+            gatheredBytes = lost || (hadStopped && gatheredBytes == 0)
+                    ? bytesUnderWay
+                    : Math.clamp(gatheredBytes - sent.bytes / 2, 0, bytesUnderWay);
             windowBytes = windowAt(now) + sent.bytes;
             answeredNanos = now;
             lost = false;
@@ -153,12 +165,13 @@ final class WriteWindow {
 
         void ended(boolean answered) {
             synchronized (WriteWindow.this) {
+                long now = clock.getAsLong();
+                boolean hadStopped = group.hasStopped(now);
                 boolean wasUnderWay = group.underWay.remove(this);
                 assert wasUnderWay;
                 group.bytesUnderWay -= bytes;
-                long now = clock.getAsLong();
                 if (answered) {
-                    group.answered(this, now);
+                    group.answered(this, hadStopped, now);
                     group.flooded = isFlooded(now);
                 } else {
                     group.lost |= Math.min(now - sentNanos, now - group.answeredNanos) >= STOPPED_IN_FLOOD_NANOS;
@@ -189,7 +202,7 @@ final class WriteWindow {
         boolean full = false;
         for (Group group : groups.values()) {
             if (!group.hasStopped(now)) {
-                bytes += group.bytesUnderWay;
+                bytes += group.countedBytes();
                 full |= (isFlooded(now) || group.isQueueing(now)) && group.isFull(now);
             }
         }
@@ -204,7 +217,7 @@ final class WriteWindow {
         long now = clock.getAsLong();
         long bytes = groups.values().stream()
                 .filter(group -> group.lateSinceNanos.isPresent() && fallsBehind(group, now))
-                .mapToLong(group -> group.bytesUnderWay)
+                .mapToLong(Group::countedBytes)
                 .sum();
         return bytes == 0 ? Backlog.NONE : new Backlog(1, requests, smallBulks, bytes);
     }

@@ -51,6 +51,7 @@ class WriteFloodTest {
     private final Map<String, Long> busyUntilNanos = new HashMap<>();
     private final ChildPool requests = MemoryPool.alone(MemoryUse.HTTP_REQUESTS, 120 << 20);
     private int slowness = 1;
+    private long term = 1;
     private SimNode door;
     private Documents documents;
 
@@ -84,7 +85,8 @@ class WriteFloodTest {
             SimNode node = sim.start(name);
             new PeerHealth(node, node).watch("door");
             node.serve(
-                    GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(new GroupCalls.Leading.Yes(1, 0)));
+                    GroupCalls.STATUS,
+                    (_, _) -> CompletableFuture.completedFuture(new GroupCalls.Leading.Yes(term, 0)));
             node.serve(GroupCalls.REQUEST, (_, request) -> applyInTurn(node, request));
         }
         door = sim.start("door");
@@ -146,6 +148,35 @@ class WriteFloodTest {
         offer(HIGHEST_BULK_RATE / 2, 3);
         busyUntilNanos.replaceAll((_, until) -> until + Duration.ofSeconds(2).toNanos());
         assertThat(offer(HIGHEST_BULK_RATE / 2, 2).refused).isZero();
+    }
+
+    /** The longer one outlasts the first writes that wait. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 25})
+    void whatAPartitionHasGatheredGetsNothingRefusedAfterIt(int seconds) {
+        cutOffFor(seconds);
+        Tally after = offer(HIGHEST_BULK_RATE / 4, 10);
+        sim.run(Duration.ofSeconds(1));
+        assertThat(after.refused).isZero();
+        assertThat(after.waits).hasSize(after.sent);
+    }
+
+    @Test
+    void aFloodThatFollowsAPartitionIsSoonHeldToTheUsualWait() {
+        cutOffFor(8);
+        offer(5 * HIGHEST_BULK_RATE, 5);
+        Tally flood = offer(5 * HIGHEST_BULK_RATE, 3);
+        sim.run(Duration.ofSeconds(3));
+        assertThat(flood.answeredWithin(Duration.ofMillis(1500)) + flood.refused)
+                .isEqualTo(3 * 5 * HIGHEST_BULK_RATE);
+    }
+
+    private void cutOffFor(int seconds) {
+        offer(HIGHEST_BULK_RATE / 4, 2);
+        sim.network().isolate("door", List.of("n0", "n1"));
+        offer(HIGHEST_BULK_RATE / 4, seconds);
+        sim.network().heal();
+        term++;
     }
 
     @Test
