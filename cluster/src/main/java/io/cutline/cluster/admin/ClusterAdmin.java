@@ -460,22 +460,30 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Health> health() {
-        return supply(() -> Diagnosis.of(survey()));
+        return supply(() -> diagnose(survey()));
     }
 
     @Override
     public CompletableFuture<Health> awaitHealth(Health.Status wanted, Duration timeout) {
         long start = System.nanoTime();
         return supply(() -> {
-            Health health = Diagnosis.of(survey());
-            while (!health.status().isAtLeast(wanted)
+            Survey survey = survey();
+            while (!Diagnosis.of(survey).status().isAtLeast(wanted)
                     && Duration.ofNanos(System.nanoTime() - start).compareTo(timeout) < 0) {
-                // A survey costs every node something, so a large cluster is asked less often.
-                Thread.sleep(SURVEY_EVERY.plusMillis(health.state().nodes().size()));
-                health = Diagnosis.of(survey());
+                survey = surveyAfter(survey);
             }
-            return health;
+            return diagnose(survey);
         });
+    }
+
+    private Health diagnose(Survey survey) throws InterruptedException, ExecutionException {
+        return Diagnosis.of(Interregnum.outwait(survey, this::surveyAfter, System::nanoTime));
+    }
+
+    /** A survey costs every node something, so a large cluster is asked less often. */
+    private Survey surveyAfter(Survey last) throws InterruptedException, ExecutionException {
+        Thread.sleep(SURVEY_EVERY.plusMillis(last.state().nodes().size()));
+        return survey();
     }
 
     @Override

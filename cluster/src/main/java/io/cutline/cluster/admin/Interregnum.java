@@ -1,0 +1,56 @@
+package io.cutline.cluster.admin;
+
+import io.cutline.net.state.GroupInfo;
+import io.cutline.raft.RaftReplica;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
+
+/**
+ * Sees an election out. A survey asks each node at another moment, so beside a hand-over it may meet neither the old leader nor the
+ * new one, though no request fails.
+ */
+final class Interregnum {
+    private static final Duration LONGEST = Duration.ofSeconds(2);
+
+    @FunctionalInterface
+    interface Surveyor {
+        /** Pauses, and asks again. */
+        Survey after(Survey last) throws InterruptedException, ExecutionException;
+    }
+
+    private Interregnum() {}
+
+    /** The first survey that shows no election, or the last for which there was time. */
+    static Survey outwait(Survey first, Surveyor surveyor, LongSupplier clock)
+            throws InterruptedException, ExecutionException {
+        long startNanos = clock.getAsLong();
+        Survey survey = first;
+        while (showsIn(survey) && clock.getAsLong() - startNanos < LONGEST.toNanos()) {
+            survey = surveyor.after(survey);
+        }
+        return survey;
+    }
+
+    private static boolean showsIn(Survey survey) {
+        return survey.current()
+                && survey.state()
+                        .groups()
+                        .anyMatch(
+                                group -> group.started() && survey.leader(group).isEmpty() && canElect(survey, group));
+    }
+
+    private static boolean canElect(Survey survey, GroupInfo group) {
+        return mostVote(survey, group, group.members()) || mostVote(survey, group, group.target());
+    }
+
+    private static boolean mostVote(Survey survey, GroupInfo group, List<String> nodes) {
+        long voting = nodes.stream()
+                .flatMap(node -> survey.running(group, node).stream())
+                .map(replica -> replica.status().role())
+                .filter(role -> role != RaftReplica.Role.RECOVERING && role != RaftReplica.Role.FAILED)
+                .count();
+        return 2 * voting > nodes.size();
+    }
+}
