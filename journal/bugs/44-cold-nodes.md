@@ -78,3 +78,18 @@ Seed 512 had no violation on this fix, and its oldest cut was 2.8 s. Its first o
 
 **Attacked.** A trained node was restarted 25 times: on one core and on two, paused as it began, and with 14 sets of JVM flags, among them `-Xint`, either compiler alone, a small code cache and ZGC. Seven of the starts got SIGTERM after 0.4 to 3.5 s, and ended within 0.1 s.
 The others answered within 14 s, but for `-Xshare:off`, with which the JVM itself does not start. Six nodes also started together three times, on eight busy cores. No start was under a load of queries, and the gain was not measured.
+
+## The replay missed the load that mattered
+
+In seed 43 on 2ca1bfd5, on six cores of its own, the replays ended after 7 to 10 s and about 160 queries. The joins that followed took up to 5.7 s, though none failed. Reading found four causes.
+
+| cause | fix |
+| --- | --- |
+| The file was up to 30 s old, and so from before the load had risen. | A busy node also saves it within a second of its queries, or their CPU, having grown by half. |
+| Light queries used up the count of runs, and gave all the prompt answers, while the heavy join was still cold. | Queries that are still late then go on, for as long as the cluster had spent on its queries. |
+| The replay's time could run out before the node had joined, or before the first cut. | A node of a busy cluster waits for those for all of its 20 s. |
+| A query that failed because its replicas were still opening was dropped. | It is tried again, as for a missing cut. |
+
+**Tests.** Three cases of `QueryReplayTest` failed without the last three fixes, and a fourth holds the rule of the first. In one run of seed 43 the slowest join then took 1.9 s, and in `cold_nodes_refuse_queries.py` 0.1 s.
+
+**Cost.** Ports opened 2 to 5 s later in that seed. A busy cluster's node takes all 20 s if one of its queries always needs over 100 ms, or if it starts without a majority. A quiet one still waits 3 s.

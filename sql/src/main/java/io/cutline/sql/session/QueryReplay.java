@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * waits while classes load, code is compiled, and columns and projections are built.
  *
  * <p>It ends once the node is ready and has shown that it answers promptly. At most it runs as many as a node of the cluster did in
- * half a minute, so a quiet cluster's nodes are hardly held up. Each shape gets
+ * half a minute, so a quiet cluster's nodes are hardly held up. Light queries soon meet both marks, so those that are still late
+ * then go on, for about as long as the cluster spent on its queries. Each shape gets
  * an equal share of the time, so a heavy one runs seldom. Only queries that were answered in full were ever noted.
  *
  * <p>It runs as upkeep. Its scans go to other nodes too, and those have no time to spare while they stand in for this one.
@@ -55,11 +56,11 @@ public final class QueryReplay {
     /** A heavy query is late however warm the node is, but it runs so seldom that the others make up for it. */
     private static final int PROMPT_ANSWERS_LOST_BY_A_LATE_ONE = 8;
 
-    /** After a restart of all nodes, the shards take some seconds to give a first cut. */
+    /** After a restart of all nodes, the shards take some seconds to open, and to give a first cut. */
     private static final Duration PAUSE_FOR_A_CUT = Duration.ofMillis(100);
 
     /** The samples of one shape, and what they have had so far. */
-    private record Shape(List<Sample> samples, int runs, long spentNanos) {}
+    private record Shape(List<Sample> samples, int runs, long spentNanos, boolean wasPrompt) {}
 
     private final SqlService.Host host;
     private final long limitNanos;
@@ -72,6 +73,7 @@ public final class QueryReplay {
             new PriorityQueue<>(Comparator.comparingLong(Shape::spentNanos).thenComparingInt(Shape::runs));
 
     private int runsLeft;
+    private long nanosLeftForLateOnes;
     private boolean wasReady;
     private int promptAnswers;
     private volatile long endNanos;
@@ -81,12 +83,13 @@ public final class QueryReplay {
         this.isReady = isReady;
         timeToReplay = samples.timeToReplay();
         limitNanos = after(limit);
-        endNanos = after(timeToReplay);
+        endNanos = after(samples.timeToBegin());
+        nanosLeftForLateOnes = TimeUnit.MILLISECONDS.toNanos(samples.cpuMillis());
         runsLeft = Math.max(samples.traffic(), samples.all().size());
         samples.all().stream()
                 .collect(Collectors.groupingBy(Sample::shape))
                 .values()
-                .forEach(alike -> waiting.add(new Shape(alike, 0, 0)));
+                .forEach(alike -> waiting.add(new Shape(alike, 0, 0, false)));
     }
 
     /** Blocks, and says how many queries were answered. */
@@ -109,15 +112,21 @@ public final class QueryReplay {
                 noteAnswer(tookNanos);
                 // The first run pays for everything that is cold, and says little of the query.
                 long spentNanos = shape.runs() == 0 ? 0 : shape.spentNanos() + tookNanos;
-                putBack(new Shape(shape.samples(), shape.runs() + 1, spentNanos));
+                putBack(new Shape(shape.samples(), shape.runs() + 1, spentNanos, tookNanos <= PROMPT_NANOS));
             }
         }
     }
 
     private synchronized Optional<Shape> take() {
-        return promptAnswers < PROMPT_ANSWERS_NEEDED && !waiting.isEmpty() && runsLeft-- > 0
-                ? Optional.of(waiting.remove())
-                : Optional.empty();
+        if (promptAnswers >= PROMPT_ANSWERS_NEEDED || runsLeft <= 0) {
+            runsLeft = 0;
+            waiting.removeIf(shape -> shape.wasPrompt() || nanosLeftForLateOnes <= 0);
+        }
+        if (waiting.isEmpty()) {
+            return Optional.empty();
+        }
+        runsLeft--;
+        return Optional.of(waiting.remove());
     }
 
     private synchronized void putBack(Shape shape) {
@@ -137,7 +146,7 @@ public final class QueryReplay {
                 return true;
             } catch (CutlineException e) {
                 LOG.debug("A query failed when it was replayed", e);
-                if (e.code() != ErrorCode.CUT_UNAVAILABLE) {
+                if (e.code() != ErrorCode.CUT_UNAVAILABLE && e.code() != ErrorCode.UNAVAILABLE) {
                     break;
                 }
                 LockSupport.parkNanos(PAUSE_FOR_A_CUT.toNanos());
@@ -149,6 +158,7 @@ public final class QueryReplay {
     /** A cluster that is still starting answers nothing, or not as it will, so the time until then has warmed little. */
     private synchronized void noteAnswer(long tookNanos) {
         answered.incrementAndGet();
+        nanosLeftForLateOnes -= tookNanos > PROMPT_NANOS ? tookNanos : 0;
         if (wasReady) {
             promptAnswers =
                     Math.max(0, promptAnswers + (tookNanos <= PROMPT_NANOS ? 1 : -PROMPT_ANSWERS_LOST_BY_A_LATE_ONE));

@@ -25,6 +25,7 @@ public final class RecentQueries {
     private static final long LEAST_MILLIS_EACH = 20;
 
     private static final long LEAST_REPLAY_MILLIS = 3_000;
+    private static final double MUCH_MORE = 1.5;
 
     /** A query as it was run. Its constants may be private, so it goes only where documents go, and is not kept for long. */
     public record Sample(List<Token> tokens, List<Expr.Literal> parameters, String timeZone, long ranAtMillis) {
@@ -61,6 +62,20 @@ public final class RecentQueries {
         /** The busier the cluster, the longer the queue that a cold node would cause, and the longer it may keep its clients out. */
         public Duration timeToReplay() {
             return Duration.ofMillis(Math.clamp(busyMillis(), LEAST_REPLAY_MILLIS, QueryReplay.LONGEST.toMillis()));
+        }
+
+        /** How long a node may wait to join, and for a first answer. A quiet cluster has little to gain by that. */
+        public Duration timeToBegin() {
+            return isQuiet() ? timeToReplay() : QueryReplay.LONGEST;
+        }
+
+        /** Whether a replay of those earlier ones would not get a node ready for these. */
+        public boolean haveOutgrown(Samples earlier) {
+            return !isQuiet() && (traffic > MUCH_MORE * earlier.traffic || cpuMillis > MUCH_MORE * earlier.cpuMillis);
+        }
+
+        private boolean isQuiet() {
+            return busyMillis() <= LEAST_REPLAY_MILLIS;
         }
 
         private long busyMillis() {

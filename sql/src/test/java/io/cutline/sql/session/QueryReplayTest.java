@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
 import io.cutline.sql.Result;
@@ -109,5 +110,43 @@ class QueryReplayTest {
         returning.whileBinding = () -> priorities.add(CpuScheduler.inheritedPriority());
         service.replay(ofSeconds(1), () -> true);
         assertThat(priorities).hasSize(3).containsOnly(Priority.BACKGROUND);
+    }
+
+    @Test
+    void aBusyNodeWaitsForTheClustersFirstAnswerForLongerThanItWouldReplay() {
+        service.recentQueries().adopt(after(40, ofMillis(100)));
+        returning.whileBinding = () -> {
+            if (returning.nanoTime < ofSeconds(6).toNanos()) {
+                returning.nanoTime += ofSeconds(3).toNanos();
+                throw ErrorCode.CUT_UNAVAILABLE.error("no cut yet");
+            }
+        };
+        assertThat(service.replay(QueryReplay.LONGEST, () -> true)).isEqualTo(40);
+    }
+
+    @Test
+    void aQueryWhoseReplicasAreStillOpeningIsTriedAgain() {
+        service.recentQueries().adopt(after(5, ofMillis(1)));
+        returning.whileBinding = () -> {
+            returning.whileBinding = () -> {};
+            throw ErrorCode.UNAVAILABLE.error("no trusted replica");
+        };
+        assertThat(service.replay(QueryReplay.LONGEST, () -> true)).isEqualTo(5);
+    }
+
+    /** Light queries beside it would use up the count of runs, and give all the prompt answers. */
+    @Test
+    void aQueryThatIsStillLateGoesOnForAsLongAsTheClusterSpentOnItsQueries() {
+        service.recentQueries().adopt(after(10, ofSeconds(1)));
+        assertThat(replay(ofMillis(250), ofMillis(250))).isEqualTo(40);
+    }
+
+    @Test
+    void samplesAreWorthSavingAtOnceOnlyIfTheyAreMuchBusierThanTheLast() {
+        Samples light = after(160, ofMillis(1));
+        assertThat(light.haveOutgrown(Samples.NONE)).isTrue();
+        assertThat(after(160, ofMillis(100)).haveOutgrown(light)).isTrue();
+        assertThat(after(200, ofMillis(1)).haveOutgrown(light)).isFalse();
+        assertThat(after(10, ofMillis(1)).haveOutgrown(Samples.NONE)).isFalse();
     }
 }
