@@ -202,6 +202,7 @@ public final class Node implements AutoCloseable {
                 .toList();
         return takesDocuments()
                 && config.traits().coordinates()
+                && !warmUp.defersToOthers()
                 && (open.isEmpty()
                         || open.stream()
                                 .flatMap(index -> cuts.standingOf(index).newest().stream())

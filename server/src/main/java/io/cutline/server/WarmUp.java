@@ -1,6 +1,5 @@
 package io.cutline.server;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.core.ErrorCode;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +31,7 @@ final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration SAVE_EVERY = Duration.ofSeconds(30);
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
     /** Every node of a large cluster may be a seed. */
     private static final int SEEDS_ASKED = 7;
@@ -47,6 +48,7 @@ final class WarmUp implements AutoCloseable {
     private final Path file;
     private final JoinIndices joinIndices;
     private Samples saved = Samples.NONE;
+    private volatile BooleanSupplier defersToOthers = () -> false;
     private volatile boolean over;
     private volatile boolean closed;
 
@@ -62,7 +64,7 @@ final class WarmUp implements AutoCloseable {
         cluster.transport()
                 .serve(
                         QueryReplay.RECENT,
-                        (_, _) -> over
+                        (_, _) -> over && !defersToOthers()
                                 ? CompletableFuture.completedFuture(recent.samples())
                                 : CompletableFuture.failedFuture(
                                         ErrorCode.UNAVAILABLE.error("this node is warming up too")));
@@ -76,8 +78,14 @@ final class WarmUp implements AutoCloseable {
         over = true;
         save();
         thread.repeat(SAVE_EVERY, this::save);
+        thread.repeat(LOOK_EVERY, this::saveIfOutgrown);
         Path scratch = DataFolder.trashIn(file.toAbsolutePath().getParent()).resolve("rehearsal");
         new FirstLoad(cluster, scratch, thread, () -> !closed).watch();
+    }
+
+    /** Whether a load balancer should send queries elsewhere for now. */
+    boolean defersToOthers() {
+        return defersToOthers.getAsBoolean();
     }
 
     private void warmUp(ClusterNode cluster, List<String> seeds) {
@@ -94,7 +102,7 @@ final class WarmUp implements AutoCloseable {
         Samples samples = recent.samples();
         if (samples.traffic() > 0) {
             save(REPLAYING);
-            replay(cluster, samples.timeToReplay(), !ofOpenNodes.isEmpty());
+            replay(cluster, samples.timeToBegin(), !ofOpenNodes.isEmpty());
         }
     }
 
@@ -105,10 +113,9 @@ final class WarmUp implements AutoCloseable {
                 .completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         var shards = new OwnShards(cluster, joinIndices);
-        int answered = joined
-                ? new Opening(shards::areWarming, thread::nanoTime, Uninterruptibles::sleepUninterruptibly)
-                        .run(startNanos, othersTakeClients, limit -> sql.replay(limit, shards::areReady))
-                : 0;
+        var opening = new Opening(startNanos, othersTakeClients, shards::areWarming, thread::nanoTime);
+        int answered = joined ? opening.run(limit -> sql.replay(limit, shards::areReady)) : 0;
+        defersToOthers = opening::defersToOthers;
         LOG.info(
                 "warmed up on {} recent queries in {} ms",
                 answered,
@@ -150,6 +157,14 @@ final class WarmUp implements AutoCloseable {
 
     private void save() {
         save(recent.samples());
+    }
+
+    /** A node that is killed soon after its load has risen must warm up for that load. */
+    private synchronized void saveIfOutgrown() {
+        Samples now = recent.samples();
+        if (now.haveOutgrown(saved)) {
+            save(now);
+        }
     }
 
     private synchronized void save(Samples now) {

@@ -1,46 +1,50 @@
 package io.cutline.server;
 
-import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OpeningTest {
-    private Duration now = Duration.ZERO;
+    private Duration now = ofSeconds(3);
+    private boolean warming = true;
 
-    /** When each replay began, if all take as long as they may. */
-    private List<Duration> replays(Duration warmAfter, boolean othersTakeClients) {
-        List<Duration> began = new ArrayList<>();
-        new Opening(() -> now.compareTo(warmAfter) < 0, () -> now.toNanos(), time -> now = now.plus(time))
-                .run(0, othersTakeClients, limit -> {
-                    began.add(now);
-                    now = now.plus(limit);
-                    return 0;
-                });
-        return began;
+    /** Its replay takes as long as it may. */
+    private Opening open(boolean othersTakeClients) {
+        var opening = new Opening(0, othersTakeClients, () -> warming, () -> now.toNanos());
+        opening.run(limit -> {
+            now = now.plus(limit);
+            return 0;
+        });
+        return opening;
     }
 
     @Test
-    void shardsThatAreSoonWarmAddNothing() {
-        assertThat(replays(ofSeconds(5), true)).containsExactly(Duration.ZERO);
+    void thePortsOpenAfterTwentySecondsHoweverColdTheShardsAre() {
+        open(true);
+        assertThat(now).isEqualTo(ofSeconds(20));
     }
 
     @Test
-    void aNodeWaitsForItsLargeShardsAndThenTriesThem() {
-        assertThat(replays(ofSeconds(70), true)).containsExactly(Duration.ZERO, ofSeconds(70));
+    void aNodeDefersToOthersUntilItsLargeShardsAreWarmAndNeverAgain() {
+        Opening opening = open(true);
+        assertThat(opening.defersToOthers()).isTrue();
+        warming = false;
+        assertThat(opening.defersToOthers()).isFalse();
+        warming = true;
+        assertThat(opening.defersToOthers()).isFalse();
     }
 
     @Test
-    void itDoesNotWaitWhileClientsHaveNoOtherNode() {
-        assertThat(replays(ofSeconds(70), false)).containsExactly(Duration.ZERO);
+    void itDoesNotDeferWhileClientsHaveNoOtherNode() {
+        assertThat(open(false).defersToOthers()).isFalse();
     }
 
     @Test
-    void itDoesNotWaitForEver() {
-        assertThat(replays(ofHours(1), true)).containsExactly(Duration.ZERO, Opening.LONGEST_WAIT);
+    void itDoesNotDeferForEver() {
+        Opening opening = open(true);
+        now = Opening.LONGEST_DEFERRAL;
+        assertThat(opening.defersToOthers()).isFalse();
     }
 }
