@@ -6,10 +6,10 @@
 
 **Cause.** The entry was in the leader's log. Later writes queue behind it, but reads did not.
 
-**Fix.** A leader answers no `GET` or `_count` while an expired write is undecided. A `_delete_by_query` counts its indices before it takes its cut, and so waits too.
+**Fix.** A leader answers no `GET`, `_count` or `_tombstones` while an expired write is undecided. Nor does it vouch for an instant at which one was, even if it is asked afterwards (`UndecidedWrites`).
+So a cut from after a 503 has that write, or no cut ever will. A write that is revealed before it expires needs nothing, since the timeline sees to it.
+At first only `_delete_by_query` waited, by counting its indices. That left queries and copies out, and is gone.
 
-**Test.** `ResendSimulationTest.aReadWaitsForAFailedWriteThatIsStillInTheLog`. Only the script covers the deletion.
+**Test.** `ResendSimulationTest.aReadWaitsForAFailedWrite…` and `noCutPassesAFailedWrite…`.
 
-**Cost.** Those reads fail on a hung disk, once a write has. It needs wire level 8.
-
-**Left.** A cut does not wait for such a write, so a query or a copy may lack it.
+**Cost.** Once a write to a hung disk has failed, those reads fail too, and its index gets no new cut. Queries go on at the last one until `max_staleness`. It needs wire level 8.

@@ -115,7 +115,6 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             GroupReplica replica = new GroupReplica(
                     index,
                     machine,
-                    timeline,
                     raft,
                     leader,
                     new Clearance(ledger, catalog, index, machine, raft),

@@ -2,6 +2,8 @@ package io.cutline.cluster.data;
 
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Result;
+import io.cutline.cluster.data.SharedWrite.Chunk;
+import io.cutline.cluster.data.SharedWrite.Routed;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
@@ -13,6 +15,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Relays;
 import io.cutline.net.relay.Tree;
+import io.cutline.net.state.Asker;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
@@ -26,7 +29,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -176,7 +178,7 @@ public final class Documents {
             WriteResult refused = failed(WriteDoor.tooFast(index.name()));
             return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), refused));
         }
-        Bulk bulk = new Bulk(index, visit.get(), results);
+        Bulk bulk = new Bulk(index, visit.get(), results, Asker.current());
         return forEachGroup(index, group -> send(bulk, group, byGroup.getOrDefault(group.id(), List.of())))
                 .whenComplete((_, _) -> bulk.visit().leave())
                 .thenApply(_ -> Arrays.asList(results));
@@ -189,30 +191,33 @@ public final class Documents {
                 : write;
     }
 
-    private static WriteResult failed(Throwable failure) {
+    static WriteResult failed(Throwable failure) {
         CutlineException coded = CutlineException.of(failure);
         return new WriteResult.Failed(coded.code(), coded.getMessage());
     }
 
-    private record Bulk(IndexInfo index, WriteDoor.Visit visit, WriteResult[] results) {}
-
-    private record Routed(int position, int shard, Write write) {}
-
-    /** Some of one bulk's writes to one group, in the bulk's order. */
-    private record Chunk(IndexInfo index, GroupInfo group, List<Routed> writes) {}
+    private record Bulk(IndexInfo index, WriteDoor.Visit visit, WriteResult[] results, Asker asker) {
+        void fail(List<Routed> writes, Throwable why) {
+            WriteResult failed = failed(why);
+            writes.forEach(routed -> results[routed.position()] = failed);
+        }
+    }
 
     private CompletableFuture<Void> send(Bulk bulk, GroupInfo group, List<Routed> writes) {
         if (writes.isEmpty() || bulk.visit().mayWaitFor(group.id())) {
             return sendFrom(0, bulk, group, writes);
         }
-        WriteResult refused = failed(WriteDoor.tooManyWait());
-        writes.forEach(routed -> bulk.results()[routed.position()] = refused);
+        bulk.fail(writes, WriteDoor.tooManyWait());
         return CompletableFuture.completedFuture(null);
     }
 
     /** Sends one entry's worth, and the rest when that is done. */
     private CompletableFuture<Void> sendFrom(int start, Bulk bulk, GroupInfo group, List<Routed> writes) {
         if (start == writes.size()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (bulk.asker().isKnownGone().getAsBoolean()) {
+            bulk.fail(writes.subList(start, writes.size()), Asker.gone());
             return CompletableFuture.completedFuture(null);
         }
         int end = start;
@@ -226,13 +231,13 @@ public final class Documents {
         WriteWindow.Sent sent = bulk.visit().send(group.id(), bytes);
         return calls.computeIfAbsent(
                         new Destination(group.id(), index.epoch(), group.shardCount()),
-                        _ -> new Batcher<>(context.scheduler(), MOST_WAIT_FOR_CALL, this::sendTogether))
-                .add(new Chunk(index, group, chunk), bytes)
+                        _ -> new Batcher<>(
+                                context.scheduler(), MOST_WAIT_FOR_CALL, chunks -> SharedWrite.send(context, chunks)))
+                .add(new Chunk(index, group, chunk, bulk.asker()), bytes)
                 .handle((written, failure) -> {
                     sent.ended(failure == null);
                     if (failure != null) {
-                        WriteResult failed = failed(failure);
-                        writes.subList(start, writes.size()).forEach(routed -> results[routed.position()] = failed);
+                        bulk.fail(writes.subList(start, writes.size()), failure);
                         return writes.size();
                     }
                     for (int i = 0; i < chunk.size(); i++) {
@@ -243,41 +248,8 @@ public final class Documents {
                 .thenCompose(next -> sendFrom(next, bulk, group, writes));
     }
 
-    /** Gives each chunk's results, in the order of its writes. */
-    private CompletableFuture<List<List<WriteResult>>> sendTogether(List<Chunk> chunks) {
-        Chunk newest = chunks.getFirst();
-        List<Routed> all = new ArrayList<>();
-        for (Chunk chunk : chunks) {
-            newest = chunk.index().mapping().isNewerThan(newest.index().mapping()) ? chunk : newest;
-            chunk.writes().forEach(routed -> all.add(new Routed(all.size(), routed.shard(), routed.write())));
-        }
-        // The sort is stable, so writes to one document stay in order.
-        all.sort(Comparator.comparingInt(Routed::shard));
-        return apply(newest.index(), newest.group(), all).thenApply(written -> {
-            WriteResult[] inOrder = new WriteResult[all.size()];
-            for (int i = 0; i < inOrder.length; i++) {
-                inOrder[all.get(i).position()] = written.get(i);
-            }
-            List<List<WriteResult>> results = new ArrayList<>();
-            int from = 0;
-            for (Chunk chunk : chunks) {
-                results.add(Arrays.asList(inOrder)
-                        .subList(from, from + chunk.writes().size()));
-                from += chunk.writes().size();
-            }
-            return results;
-        });
-    }
-
     private CompletableFuture<List<WriteResult>> apply(IndexInfo index, GroupInfo group, List<Routed> byShard) {
-        List<WriteEntry.ShardWrites> shards = new ArrayList<>();
-        for (Routed routed : byShard) {
-            if (shards.isEmpty() || shards.getLast().shard() != routed.shard()) {
-                shards.add(new WriteEntry.ShardWrites(routed.shard(), new ArrayList<>()));
-            }
-            shards.getLast().writes().add(routed.write());
-        }
-        return LeaderCall.start(context, index, group, new Operation.Apply(UUID.randomUUID(), index.mapping(), shards))
+        return LeaderCall.start(context, index, group, SharedWrite.request(UUID.randomUUID(), index, byShard))
                 .thenApply(result -> ((Result.Written) result).results());
     }
 

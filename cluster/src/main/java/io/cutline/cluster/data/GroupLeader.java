@@ -30,6 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -59,12 +60,15 @@ final class GroupLeader {
     /** Held from the look at the clock until the entry has its place, or a pause between them would let a later write pass. */
     private final Object appending = new Object();
 
-    /** When each request expires that is in the log and not applied yet. */
-    private final Map<UUID, LeaderTime> undecided = new ConcurrentHashMap<>();
+    private final UndecidedWrites undecided = new UndecidedWrites();
 
     private record Taken(Operation.Apply apply, Optional<LeaderTime> expires) {
         boolean isLiveAt(LeaderTime now) {
             return expires.map(now::isBefore).orElse(true);
+        }
+
+        void ifItExpires(BiConsumer<UUID, LeaderTime> action) {
+            expires.ifPresent(end -> action.accept(apply.id(), end));
         }
     }
 
@@ -123,8 +127,11 @@ final class GroupLeader {
         if (status.role() != RaftReplica.Role.LEADER || status.term() != request.term()) {
             return lastCheck.apply(new Reply.NotLeader());
         }
-        boolean isRead = request.operation() instanceof Operation.Get || request.operation() instanceof Operation.Count;
-        if (isRead && mayYetApplyAFailedWrite(request.term())) {
+        boolean isRead = request.operation() instanceof Operation.Get
+                || request.operation() instanceof Operation.Count
+                || request.operation() instanceof Operation.ListTombstones;
+        LeaderTime now = now(request.term());
+        if (isRead && undecided.anyOverdueBetween(now, now)) {
             // Its sender tries again.
             return lastCheck.apply(new Reply.NotLeader());
         }
@@ -146,9 +153,13 @@ final class GroupLeader {
         };
     }
 
-    private boolean mayYetApplyAFailedWrite(long term) {
-        LeaderTime now = now(term);
-        return undecided.values().stream().anyMatch(expires -> expires.leadership() == term && !now.isBefore(expires));
+    /** As {@link Timeline#committedAt}. Empty too if a write that had failed by then might appear only in a later cut. */
+    CompletableFuture<Optional<Timeline.Vouched>> committedAt(long early, long late) {
+        return timeline.committedAt(
+                raft,
+                early,
+                late,
+                term -> undecided.anyOverdueBetween(new LeaderTime(term, early), new LeaderTime(term, late)));
     }
 
     private CompletableFuture<Reply> read(
@@ -256,22 +267,21 @@ final class GroupLeader {
     private CompletableFuture<List<Reply>> appendLive(long term, Supplier<TermClock> clock, List<Taken> taken) {
         LeaderTime now;
         CompletableFuture<List<Reply>> logged;
+        // Before the clock is read, or a pause after that would let a read pass.
+        taken.forEach(each -> each.ifItExpires(undecided::add));
         synchronized (appending) {
             now = now(term);
             List<Operation.Apply> live = taken.stream()
                     .filter(each -> each.isLiveAt(now))
                     .map(Taken::apply)
                     .toList();
-            taken.stream()
-                    .filter(each -> each.isLiveAt(now))
-                    .forEach(each -> each.expires()
-                            .ifPresent(end -> undecided.put(each.apply().id(), end)));
+            taken.stream().filter(each -> !each.isLiveAt(now)).forEach(each -> each.ifItExpires(undecided::remove));
             logged = live.isEmpty()
                     ? CompletableFuture.completedFuture(List.of())
                     : append(term, clock.get().millisAt(scheduler.nanoTime()), live);
         }
-        CompletableFuture<List<Reply>> decided = logged.whenComplete((_, _) -> taken.forEach(each ->
-                each.expires().ifPresent(end -> undecided.remove(each.apply().id(), end))));
+        CompletableFuture<List<Reply>> decided = logged.whenComplete((_, _) ->
+                taken.forEach(each -> each.ifItExpires((id, end) -> undecided.decide(id, end, now(term)))));
         return decided.thenApply(ofLive -> {
             Iterator<Reply> next = ofLive.iterator();
             List<Reply> replies = new ArrayList<>();

@@ -18,7 +18,6 @@ import java.util.function.Function;
 public final class GroupReplica implements Replica, Checkpoints.Target {
     private final IndexInfo index;
     private final GroupMachine machine;
-    private final Timeline timeline;
     private final RaftReplica raft;
     private final GroupLeader leader;
     private final Clearance clearance;
@@ -28,7 +27,6 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
     GroupReplica(
             IndexInfo index,
             GroupMachine machine,
-            Timeline timeline,
             RaftReplica raft,
             GroupLeader leader,
             Clearance clearance,
@@ -36,7 +34,6 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
             Consumer<GroupReplica> onClose) {
         this.index = index;
         this.machine = machine;
-        this.timeline = timeline;
         this.raft = raft;
         this.leader = leader;
         this.clearance = clearance;
@@ -104,7 +101,7 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
     }
 
     CompletableFuture<Optional<Timeline.Vouched>> committedAt(long early, long late) {
-        return timeline.committedAt(raft, early, late);
+        return leader.committedAt(early, late);
     }
 
     /** Whether the group has gone on without this replica since it was opened. Its numbers then belong to an earlier epoch. */

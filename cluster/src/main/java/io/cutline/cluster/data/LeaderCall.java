@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Brings one operation to its group's leader, through any failover.
@@ -38,16 +39,24 @@ final class LeaderCall {
     private final Context context;
     private final IndexInfo index;
     private final GroupInfo group;
-    private final GroupCalls.Operation operation;
+    private final Supplier<CompletableFuture<GroupCalls.Operation>> afterWait;
     private final CompletableFuture<GroupCalls.Result> result = new CompletableFuture<>();
     private final long deadlineNanos;
+    private GroupCalls.Operation operation;
+    private boolean hasWaited;
     private Duration retryPause = Duration.ofMillis(2);
     private String lastProblem = "it has no leader";
 
     /** Present once an attempt has gone unanswered, and so may take effect: its {@code afterIndex}. */
     private OptionalLong unansweredAfter = OptionalLong.empty();
 
-    private LeaderCall(Context context, IndexInfo index, GroupInfo group, GroupCalls.Operation operation) {
+    private LeaderCall(
+            Context context,
+            IndexInfo index,
+            GroupInfo group,
+            GroupCalls.Operation operation,
+            Supplier<CompletableFuture<GroupCalls.Operation>> afterWait) {
+        this.afterWait = afterWait;
         this.context = context;
         this.index = index;
         this.group = group;
@@ -58,7 +67,17 @@ final class LeaderCall {
     /** Fails with a 4xx code only if nothing was applied. */
     static CompletableFuture<GroupCalls.Result> start(
             Context context, IndexInfo index, GroupInfo group, GroupCalls.Operation operation) {
-        LeaderCall call = new LeaderCall(context, index, group, operation);
+        return start(context, index, group, operation, () -> CompletableFuture.completedFuture(operation));
+    }
+
+    /** @param afterWait gives what is still wanted of the operation, or fails the call */
+    static CompletableFuture<GroupCalls.Result> start(
+            Context context,
+            IndexInfo index,
+            GroupInfo group,
+            GroupCalls.Operation operation,
+            Supplier<CompletableFuture<GroupCalls.Operation>> afterWait) {
+        LeaderCall call = new LeaderCall(context, index, group, operation, afterWait);
         context.scheduler().execute(call::attempt);
         return call.result;
     }
@@ -88,6 +107,28 @@ final class LeaderCall {
     }
 
     private void send(Leader leader) {
+        if (!hasWaited) {
+            hasWaited = true;
+            sendNow(leader);
+            return;
+        }
+        afterWait
+                .get()
+                .whenCompleteAsync(
+                        (wanted, failure) -> {
+                            if (failure != null) {
+                                result.completeExceptionally(CutlineException.of(failure));
+                            } else if (timeLeft().isNegative()) {
+                                giveUp(lastProblem);
+                            } else {
+                                operation = wanted;
+                                sendNow(leader);
+                            }
+                        },
+                        context.scheduler());
+    }
+
+    private void sendNow(Leader leader) {
         long afterIndex = unansweredAfter.orElse(leader.appliedIndex());
         GroupCalls.Request request = new GroupCalls.Request(
                 group.id(),
@@ -150,6 +191,7 @@ final class LeaderCall {
 
     private void retry(String problem) {
         lastProblem = problem;
+        hasWaited = true;
         placement().ifPresent(context.leaders()::poll);
         context.scheduler().schedule(retryPause, this::attempt);
         retryPause = Collections.min(List.of(retryPause.multipliedBy(2), MAX_RETRY_PAUSE));

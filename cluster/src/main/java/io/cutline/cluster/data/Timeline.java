@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -150,13 +151,18 @@ public final class Timeline {
      * if this replica cannot vouch for that.
      */
     public CompletableFuture<Optional<Vouched>> committedAt(LeaderLog raft, long early, long late) {
+        return committedAt(raft, early, late, _ -> false);
+    }
+
+    /** @param objects says, given the term, whether the leader has a reason of its own not to vouch */
+    CompletableFuture<Optional<Vouched>> committedAt(LeaderLog raft, long early, long late, LongPredicate objects) {
         // On a follower too, which then knows what hold it needs as soon as it leads.
         noteWidth(late - early);
         RaftReplica.Status status = raft.status();
         if (status.role() != RaftReplica.Role.LEADER) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        Optional<Vouched> vouched = lookBack(status.term(), early, late);
+        Optional<Vouched> vouched = lookBack(status.term(), early, late).filter(_ -> !objects.test(status.term()));
         // Asked even after a refusal, since the time that it takes sets the cap on the hold.
         CompletableFuture<Boolean> confirmed = timed(raft, status.term());
         return vouched.isEmpty()

@@ -8,6 +8,7 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.wire.Codec;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Tree;
+import io.cutline.net.state.Asker;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
@@ -134,6 +135,55 @@ class ResendSimulationTest {
     }
 
     @Test
+    void noCutPassesAFailedWriteThatIsStillInTheLog() {
+        Story story = new Story(1, false, List.of());
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        SimNode leader = story.sim.node("n0").orElseThrow();
+        story.vouchedAt(leader.nanoTime());
+        story.disk = new CompletableFuture<>();
+        story.write(story.documents, List.of("failed"));
+        story.sim.run(Duration.ofSeconds(5));
+        assertThat(story.vouchedAt(leader.nanoTime())).contains(0L);
+        story.sim.run(Duration.ofSeconds(20));
+        assertThat(story.answers.get("failed")).isCompletedWithValueMatching(WriteResult.Failed.class::isInstance);
+
+        long afterTheFailure = leader.nanoTime();
+        assertThat(story.vouchedAt(afterTheFailure)).isEmpty();
+        story.disk.complete(null);
+        story.sim.run(Duration.ofSeconds(1));
+
+        assertThat(story.vouchedAt(afterTheFailure)).isEmpty();
+        assertThat(story.vouchedAt(leader.nanoTime())).contains(1L);
+    }
+
+    /** The first leaves at once, and the next two share a request. */
+    @Test
+    void aWriteIsNotSentAgainOnceItsClientHasGone() {
+        Story story = new Story(1, false, List.of());
+        story.sim.network().isolate("client", MEMBERS);
+        story.writeAndHangUp(story.documents, List.of("alone"), Duration.ofSeconds(1));
+        story.writeAndHangUp(story.documents, List.of("shared"), Duration.ofSeconds(1));
+        story.write(story.documents, List.of("awaited"));
+        story.sim.run(Duration.ofSeconds(5));
+        story.sim.network().heal();
+        story.sim.run(Duration.ofSeconds(30));
+
+        assertThat(story.shards.get("n0").get(0).ids()).containsExactly("awaited");
+        assertThat(story.answers.get("awaited")).isCompletedWithValueMatching(WriteResult.Applied.class::isInstance);
+        assertThat(story.answers.get("shared")).isCompletedWithValueMatching(WriteResult.Failed.class::isInstance);
+    }
+
+    @Test
+    void bulksGetTheirOwnAnswersThoughOthersLeaveTheirRequest() {
+        Seeds.run(50, 500, seed -> {
+            Story story = new Story(seed, true, List.of(), CROWD);
+            story.someHangUp = true;
+            story.run();
+        });
+    }
+
+    @Test
     void aWriteGetsThroughLongAfterTheLeaderLastToldItsTime() {
         Story story = new Story(1, false, List.of());
         story.write(story.documents, List.of("first"));
@@ -187,6 +237,7 @@ class ResendSimulationTest {
     private final class Story {
         private record Logged(long term, byte[] entry) {}
 
+        private boolean someHangUp;
         private Instant wallTime = Instant.EPOCH;
         private CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
         private final long seed;
@@ -200,6 +251,7 @@ class ResendSimulationTest {
         private final Documents documents;
         private final List<Documents> crowd;
         private final Map<String, Map<Integer, ListShard>> shards = new ConcurrentHashMap<>();
+        private final Map<String, GroupLeader> leaders = new HashMap<>();
         private final Map<String, GroupMachine> machines = new HashMap<>();
         private final Map<String, CompletableFuture<WriteResult>> answers = new LinkedHashMap<>();
         private final List<CompletableFuture<Lookup>> readsOfAcknowledged = new ArrayList<>();
@@ -283,7 +335,22 @@ class ResendSimulationTest {
                     .allMatch(read -> read.getNow(null) instanceof Lookup.Found);
         }
 
+        Optional<Long> vouchedAt(long nanos) {
+            sim.run(Duration.ofMillis(200));
+            var vouched = leaders.get("n0").committedAt(nanos, nanos);
+            sim.run(Duration.ofSeconds(1));
+            return vouched.resultNow().map(word -> word.seqNos()[0]);
+        }
+
+        void writeAndHangUp(Documents on, List<String> ids, Duration after) {
+            long goneNanos = sim.nowNanos() + after.toNanos();
+            new Asker(() -> CompletableFuture.completedFuture(sim.nowNanos() < goneNanos)).run(() -> write(on, ids));
+        }
+
         private void writeInACrowd(int step) {
+            if (someHangUp) {
+                writeAndHangUp(crowd.getFirst(), List.of("hasty " + step), Duration.ofMillis(step % 50));
+            }
             for (int bulk = sim.random().nextInt(4); bulk > 0; bulk--) {
                 String prefix = "bulk " + step + "." + bulk + " doc";
                 write(
@@ -370,6 +437,7 @@ class ResendSimulationTest {
                 machines.put(name, machine);
                 Led led = new Led(node, machine);
                 GroupLeader leader = new GroupLeader(led, machine, timeline, new WriteGate(data), node, () -> wallTime);
+                leaders.put(name, leader);
                 documentsOn(node);
                 node.serve(GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(leader.leading()));
                 node.serve(GroupCalls.REQUEST, (_, request) -> leader.answer(request));

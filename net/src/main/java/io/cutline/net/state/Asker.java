@@ -1,18 +1,30 @@
 package io.cutline.net.state;
 
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * The client for whom a thread works. One that has hung up may have made later changes through another node, which its request must not
  * undo. So a change asks for it last, after every wait. See journal/bugs/189-abandoned-requests.md.
+ *
+ * @param isKnownGone costs nothing, but may not have noticed yet
  */
-public record Asker(Supplier<CompletableFuture<Boolean>> presence) {
+public record Asker(Supplier<CompletableFuture<Boolean>> presence, BooleanSupplier isKnownGone) {
     /** For work that needs no client. */
     public static final Asker THE_NODE = new Asker(() -> CompletableFuture.completedFuture(true));
 
     private static final ScopedValue<Asker> CURRENT = ScopedValue.newInstance();
+
+    public Asker(Supplier<CompletableFuture<Boolean>> presence) {
+        this(presence, () -> false);
+    }
+
+    public static CutlineException gone() {
+        return ErrorCode.UNAVAILABLE.error("the client has gone");
+    }
 
     public static Asker current() {
         return CURRENT.orElse(THE_NODE);
@@ -32,7 +44,7 @@ public record Asker(Supplier<CompletableFuture<Boolean>> presence) {
     public CompletableFuture<Void> requirePresent() {
         return presence.get().thenAccept(isPresent -> {
             if (!isPresent) {
-                throw ErrorCode.UNAVAILABLE.error("the client has gone");
+                throw gone();
             }
         });
     }

@@ -288,7 +288,8 @@ public final class Client {
     private void serve(Duration waitedForThread) {
         waited = waitedForThread;
         try {
-            new Asker(() -> nextPoll().thenApply(_ -> channel.isActive())).run(() -> protocol.serve(this));
+            new Asker(() -> nextPoll().thenApply(_ -> channel.isActive()), () -> !channel.isActive())
+                    .run(() -> protocol.serve(this));
         } catch (ClientGone _) {
             LOG.debug("{} has gone", channel.remoteAddress());
         } catch (RuntimeException e) {

@@ -24,7 +24,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
@@ -109,11 +108,6 @@ final class DeleteByQuery {
 
     /** Throws only if nothing has been sent. */
     void run() {
-        // A count waits for writes that were answered with an error and are still undecided. A cut does not.
-        reading.await(
-                CompletableFuture.allOf(
-                        targets.indices().stream().map(documents::count).toArray(CompletableFuture<?>[]::new)),
-                LOOK_EVERY);
         Step step = new Step(matches, this::add, this::send);
         Iterator<Step> once = (targets.indices().isEmpty() ? List.<Step>of() : List.of(step)).iterator();
         try {

@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -137,15 +136,6 @@ final class Reading implements AutoCloseable {
         } catch (CutlineException e) {
             own.charge(before - own.chargedBytes());
             throw e;
-        }
-    }
-
-    /** Gives up if the client goes, or the request's time runs out. */
-    void await(CompletableFuture<?> work, Duration lookEvery) {
-        while (!work.thenApply(_ -> true)
-                .completeOnTimeout(false, lookEvery.toMillis(), TimeUnit.MILLISECONDS)
-                .join()) {
-            own.checkpoint();
         }
     }
 
