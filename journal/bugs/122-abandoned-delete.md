@@ -16,5 +16,16 @@ So a deletion means only an index that the node knew when it read the request (`
 
 **The cost.** A call to the metadata's leader for each deletion, and a field of wire level 8. A node that has not yet heard of an index refuses to delete it, and so does one that has just woken to it. A client that hangs up without waiting may have nothing applied.
 
-**What is left.** A proxy that holds a request itself, and passes it on later, makes a new request of it. No node can tell that from one that is meant, so it deletes the index that has the name by then.
-Only keeping every deleted index's files would help there, and then a deletion would free no room. [Other requests](189-abandoned-requests.md) are not bound to what the node knew.
+**The race that is left, and why.** A proxy may hold a request itself, and pass it on later. Take two runs. In one, that happens to a `DELETE`. In the other, the client sends the same bytes at the later time, and means them.
+Every node sees the same in both, and the second must delete. So the first does too (`held_back_delete_takes_the_next_index.py`). Only a request that names what it saw could differ, and OpenSearch's clients send none for an index.
+
+**It destroys no last copy.** The replicas of a deleted index move to `deleted/`, where `cutline salvage` reads them (`DeletionTest.aDeletionThatWasNotMeant…`, `DeletedReplicasTest`, and that script with `salvage`).
+
+| they go | why |
+| --- | --- |
+| after a day | Proxies hold a request for minutes. A deletion should erase in the end. The day is by the process's own clock, since a wall clock may say anything, so a restart begins it again. |
+| when the disk gets short | Otherwise a deletion would not mend a full disk. Placement counts their room as free. |
+
+That costs disk, and deleted documents stay readable to the node's account for that long. Only the chosen rule was built.
+
+**What is left.** On a disk that is short, the files go at once. A held-back write replaces its document, and a held-back deletion of a snapshot or a named cut releases it, with nothing kept. [Other requests](189-abandoned-requests.md) are not bound to what the node knew.

@@ -10,6 +10,7 @@ import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.data.WriteGate;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.disk.DeletedReplicas;
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.history.Histories;
@@ -139,7 +140,9 @@ public final class ClusterNode implements AutoCloseable {
                 health.disk()::unwritableFor,
                 health.disk()::isSlow,
                 stored);
-        own(new ThreadScheduler("disk room")).repeat(DiskRoom.MEASURE_EVERY, () -> catalog.report(DiskRoom.of(folder)));
+        Scheduler diskRoom = own(new ThreadScheduler("disk room"));
+        diskRoom.repeat(DeletedReplicas.PURGE_EVERY, folder.deleted()::purge);
+        diskRoom.repeat(DiskRoom.MEASURE_EVERY, () -> catalog.report(DiskRoom.of(folder)));
         metadata = new MetadataService(
                 detours, raft, scheduler, config.rebuildAfter(), config.writeLease(), new SecureRandom(), stored);
         knownIndices = new KnownIndices(catalog, scheduler);

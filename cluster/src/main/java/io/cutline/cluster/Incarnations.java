@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.List;
 
 /** Finds this process's {@link Incarnation}. Only Linux names its boots and networks. Elsewhere the address that is bound must do. */
 final class Incarnations {
@@ -22,10 +23,13 @@ final class Incarnations {
         String network =
                 Files.isReadable(NETWORK) ? Files.readSymbolicLink(NETWORK).toString() : "";
         BasicFileAttributes file = Files.readAttributes(lockFile, BasicFileAttributes.class);
+        // On another volume a process is no mere restart, whatever else it shares with the last.
+        List<String> volume = Volumes.namesOf(lockFile);
         return new Incarnation(
-                hash(boot, network, bound.getAddress().getHostAddress(), bound.getPort()),
-                hash(boot, file.fileKey()),
+                hash(volume, boot, network, bound.getAddress().getHostAddress(), bound.getPort()),
+                hash(volume, boot, file.fileKey()),
                 hash(
+                        volume,
                         Files.getAttribute(lockFile, "unix:ino"),
                         file.creationTime().toInstant().getEpochSecond()));
     }

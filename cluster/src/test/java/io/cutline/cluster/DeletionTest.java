@@ -6,8 +6,10 @@ import static io.cutline.cluster.TestCluster.name;
 import static io.cutline.cluster.TestCluster.number;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutline.cluster.data.ForgottenReplica;
 import io.cutline.net.state.Deletion;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -86,6 +89,26 @@ class DeletionTest {
                             .isEmpty());
             cluster.createIndex("a", 5, 0);
             assertThat(cluster.count("a")).isZero();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDeletionThatWasNotMeantDestroysNoLastCopy() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 0);
+            cluster.write("a", 10);
+            Path kept = cluster.disk(0)
+                    .resolve("deleted/a-" + cluster.state().requireIndex("a").uuid());
+            assumeThat(root.toFile().getUsableSpace()).isGreaterThan(10L << 30);
+
+            cluster.admin().deleteIndex("a").join();
+
+            assertThat(kept).isNotEmptyDirectory();
+            List<String> ids = new ArrayList<>();
+            ForgottenReplica.read(kept.toFile().listFiles()[0].toPath(), (id, _) -> ids.add(id));
+            assertThat(ids).hasSize(10);
         }
     }
 

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -66,6 +67,23 @@ class TwoHistoriesTest {
             cluster.assertEveryReplicaHas("a", 20);
             assertThat(cluster.groups("b")).extracting(GroupInfo::id).doesNotContain(dropped.id());
             cluster.assertIsKeptAsForgotten(losers[0], dropped);
+        }
+    }
+
+    @Test
+    void anOverrideDuringABriefPartitionChangesNothing() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            String leader = cluster.awaitGreen().metadataLeader().orElseThrow();
+            ClusterNode node = cluster.node((TestCluster.number(leader) + 1) % 3);
+            long history = cluster.state().history().id();
+            eventually().until(node::isInTouch);
+            node.transport().joinHistory(-1);
+
+            CompletableFuture<Void> override = node.admin().acceptMetadataLoss();
+            assertThat(node.catalog().sync()).failsWithin(PATIENCE);
+            node.transport().joinHistory(history);
+
+            assertThatThrownBy(override::join).hasMessageContaining("has a leader");
         }
     }
 

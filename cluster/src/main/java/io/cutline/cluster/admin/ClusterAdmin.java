@@ -308,7 +308,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> acceptDataLoss(String name) {
-        return override(() -> {
+        return override(Duration.ZERO, () -> {
             ClusterState state = metadata.syncPatiently().get();
             if (beingDeleted(state, name).isPresent()) {
                 awaitDeleted(
@@ -435,9 +435,11 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     /**
      * Starts over if what an override saw was out of date when it came to act. After a long pause it fails instead, for the operator
      * may have stopped waiting, and other nodes may be away by now.
+     *
+     * @param wait how long it may take to begin looking
      */
-    private CompletableFuture<Void> override(Action action) {
-        long start = BootClock.nanoTime();
+    private CompletableFuture<Void> override(Duration wait, Action action) {
+        long start = BootClock.nanoTime() + wait.toNanos();
         // It takes several entries, and one that stopped halfway would leave groups frozen.
         return Asker.THE_NODE.call(() -> run(() -> lookAgainOnConflict(start, action)));
     }
@@ -488,7 +490,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> acceptMetadataLoss() {
-        return override(rescueMetadata);
+        return override(MetadataRescue.SILENCE, rescueMetadata);
     }
 
     private Survey survey() throws InterruptedException, ExecutionException {

@@ -43,6 +43,9 @@ public record MetadataRescue(
         implements ClusterAdmin.Action {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataRescue.class);
 
+    /** The longest that a lease on queries outlasts its leader. */
+    static final Duration SILENCE = MetadataClient.LEASE;
+
     /** Time for a node that is no survivor to hear of the new history, and to join it. */
     private static final Duration JOINING_LIMIT = Duration.ofSeconds(10);
 
@@ -50,6 +53,7 @@ public record MetadataRescue(
 
     @Override
     public void run() throws InterruptedException, ExecutionException {
+        awaitSilence();
         LossPlan plan;
         ClusterState begun;
         try (Turnstile.Turn _ = awaitTurn()) {
@@ -61,6 +65,24 @@ public record MetadataRescue(
         awaitJoined(plan.present(), begun.version());
         metadata.spread(begun.version()).get();
         suspended.get();
+    }
+
+    /** Voters that are silent to this node may serve another, or be back in a moment. See journal/bugs/k10-override-beside-a-majority.md. */
+    private void awaitSilence() throws InterruptedException, ExecutionException {
+        long start = BootClock.nanoTime();
+        boolean wasLeased;
+        do {
+            wasLeased = metadata.holdsLease();
+            boolean wasRenewed = BootClock.nanoTime() - start > SILENCE.toNanos() && metadata.holdsLease();
+            if (wasRenewed || Vigil.await(histories::isLed, BootClock::nanoTime)) {
+                throw hasALeader();
+            }
+            Thread.sleep(LOOK_EVERY);
+        } while (wasLeased);
+    }
+
+    private static RuntimeException hasALeader() {
+        return ErrorCode.BAD_REQUEST.error("the metadata has a leader, so there is no loss to accept");
     }
 
     /** Two that ask at once both give way, and chance then lets one go first. */
@@ -83,7 +105,7 @@ public record MetadataRescue(
         Survey survey = ClusterAdmin.awaitDecided(inquiry::look, _ -> List.of(group));
         List<String> survivors = survey.survivors(group);
         if (survey.leader(group).filter(node -> !inquiry.hasHalted(node)).isPresent()) {
-            throw ErrorCode.BAD_REQUEST.error("the metadata has a leader, so there is no loss to accept");
+            throw hasALeader();
         }
         if (survivors.isEmpty() && inquiry.newest.version() == 0) {
             throw ErrorCode.UNAVAILABLE.error(

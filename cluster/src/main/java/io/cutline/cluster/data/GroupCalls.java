@@ -44,15 +44,17 @@ final class GroupCalls {
      * @param term it may take effect in this term only, so once a later leader is ready its fate is settled
      * @param afterIndex the log was committed this far before any attempt that may have arrived was sent
      * @param expires a write is logged only before then, and its sender gives up only afterwards. Empty below wire level 8
+     * @param stale a write that arrives later is sent back, since its client may have gone meanwhile. Likewise
      */
     record Request(
             UUID group,
             long term,
             long afterIndex,
             Operation operation,
-            @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> expires) {
+            @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> expires,
+            @Since(8) @Added(tag = 5, skippable = true) Optional<LeaderTime> stale) {
         Request(UUID group, long term, long afterIndex, Operation operation) {
-            this(group, term, afterIndex, operation, Optional.empty());
+            this(group, term, afterIndex, operation, Optional.empty(), Optional.empty());
         }
     }
 

@@ -237,6 +237,10 @@ final class GroupLeader {
             case Recall.Forgotten _ ->
                 CompletableFuture.completedFuture(
                         new Reply.Forgotten(raft.status().appliedIndex()));
+            case Recall.NotApplied _
+            when request.stale()
+                    .filter(time -> time.isBefore(now(request.term())))
+                    .isPresent() -> CompletableFuture.completedFuture(new Reply.NotLeader());
             case Recall.NotApplied _ -> submit(new Taken(apply, request.expires()));
         };
     }

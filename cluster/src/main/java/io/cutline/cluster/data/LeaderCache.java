@@ -52,6 +52,7 @@ final class LeaderCache {
     private final Scheduler scheduler;
     private final PeerHealth health;
     private final Map<UUID, Leader> known = new HashMap<>();
+    private final Map<String, Long> replyNanos = new HashMap<>();
     private final Map<UUID, Map<String, Polls>> polls = new HashMap<>();
     private final SetMultimap<UUID, Waiter> waiters = LinkedHashMultimap.create();
 
@@ -66,6 +67,15 @@ final class LeaderCache {
 
     Optional<Leader> of(UUID group) {
         return Optional.ofNullable(known.get(group));
+    }
+
+    /** How long that node took for its last reply to a write or a read. */
+    long replyNanos(String node) {
+        return replyNanos.getOrDefault(node, 0L);
+    }
+
+    void replied(String node, long afterNanos) {
+        replyNanos.put(node, afterNanos);
     }
 
     Timings timings() {

@@ -27,6 +27,12 @@ import java.util.function.Supplier;
 final class LeaderCall {
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(20);
     private static final Duration MAX_RETRY_PAUSE = Duration.ofMillis(50);
+    /** How much longer than usual an attempt may take to arrive. One that has waited in a broken link may have lost its client. */
+    private static final Duration MOST_DELAY = Duration.ofSeconds(2);
+
+    /** Over a narrow link, a large request has no time to be sent twice. */
+    private static final long NANOS_PER_BYTE = 2000;
+
     /** How often to look for a new leader while the old one, which may be paused or cut off, has not answered. */
     private static final Duration WATCH_EVERY = Duration.ofMillis(200);
 
@@ -44,6 +50,7 @@ final class LeaderCall {
     private final long deadlineNanos;
     private GroupCalls.Operation operation;
     private boolean hasWaited;
+    private long slowestReplyNanos;
     private Duration retryPause = Duration.ofMillis(2);
     private String lastProblem = "it has no leader";
 
@@ -130,12 +137,18 @@ final class LeaderCall {
 
     private void sendNow(Leader leader) {
         long afterIndex = unansweredAfter.orElse(leader.appliedIndex());
+        long sentNanos = context.scheduler().nanoTime();
+        long staleNanos = sentNanos
+                + MOST_DELAY.toNanos()
+                + (operation instanceof GroupCalls.Operation.Apply apply ? apply.bytes() * NANOS_PER_BYTE : 0)
+                + 2 * Math.max(slowestReplyNanos, context.leaders().replyNanos(leader.node()));
         GroupCalls.Request request = new GroupCalls.Request(
                 group.id(),
                 leader.term(),
                 afterIndex,
                 operation,
-                leader.time().map(time -> time.passedBy(deadlineNanos)));
+                leader.time().map(time -> time.passedBy(deadlineNanos)),
+                leader.time().map(time -> time.likelyAt(staleNanos)));
         CompletableFuture<Reply> call = context.relays().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
         watch(leader, call);
         Runnable stopWaiting = context.leaders().whenSucceeded(group.id(), leader, () -> call.cancel(false));
@@ -143,6 +156,9 @@ final class LeaderCall {
                 (reply, failure) -> {
                     stopWaiting.run();
                     if (failure == null) {
+                        long tookNanos = context.scheduler().nanoTime() - sentNanos;
+                        slowestReplyNanos = Math.max(slowestReplyNanos, tookNanos);
+                        context.leaders().replied(leader.node(), tookNanos);
                         onReply(leader, reply);
                     } else {
                         unansweredAfter = OptionalLong.of(afterIndex);

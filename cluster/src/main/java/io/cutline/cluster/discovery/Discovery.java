@@ -465,7 +465,9 @@ public final class Discovery implements AutoCloseable {
     }
 
     private void take(Roster heard) {
-        join(heard);
+        if (roster.filter(heard::sharesHistoryWith).isEmpty()) {
+            join(heard);
+        }
         heard.addresses().forEach(transport::learnIfUnknown);
         roster = Optional.of(heard);
         inCluster.complete(null);

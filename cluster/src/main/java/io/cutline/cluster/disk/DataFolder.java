@@ -1,6 +1,7 @@
 package io.cutline.cluster.disk;
 
 import io.cutline.core.disk.Durable;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.raft.CheckedFile;
 import io.cutline.raft.CorruptReplicaException;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
  * groups/UUID/       a replica of a group
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
  * forgotten/UUID-N/  a replica that the metadata may have forgotten, until an operator deletes it
+ * deleted/NAME-UUID/ the replicas of a deleted index, for a day
  * left/UUID          an empty file for a group that was moved from here, or replaced
  * joins/UUID/        the join indices of an index, which are built again if they are lost
  * spill/             the temporary files of queries
@@ -49,6 +51,9 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
     /** A log takes its room a megabyte at a time, and a shard's commit takes more. */
     private static final long LEAST_FREE_BYTES = 8 << 20;
 
+    /** For merges, restores and rebuilds, beyond what a query that spills must leave. */
+    private static final long WORKING_BYTES = 8L << 30;
+
     private static final String LOCK = "node.lock";
 
     record Identity(String node, Optional<Roster> roster) {}
@@ -59,6 +64,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
     private final List<Path> identityFiles;
     private final Object identityLock = new Object();
     private final WireLevel level;
+    private final DeletedReplicas deleted;
 
     /** That of the identity files, which stands for the whole folder: a node reads them before anything else. */
     private volatile int format;
@@ -71,6 +77,17 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
         this.node = node;
         this.lock = lock;
         this.identityFiles = List.of(root.resolve("node"), root.resolve("node.spare"));
+        deleted = new DeletedReplicas(root.resolve("deleted"), trashIn(root), this::isRoomNeeded, System::nanoTime);
+    }
+
+    private boolean isRoomNeeded() {
+        long beyondSpill = NodeSetting.SPILL_LEAVES_FREE.value()
+                + Math.min(WORKING_BYTES, root.toFile().getTotalSpace() / 4);
+        return root.toFile().getUsableSpace() < beyondSpill;
+    }
+
+    public DeletedReplicas deleted() {
+        return deleted;
     }
 
     /** Creates the folder if need be. The message of what it throws is for the operator. */
@@ -125,6 +142,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
                         "damaged",
                         "trash",
                         "forgotten",
+                        "deleted",
                         "joins",
                         "spill",
                         "state",

@@ -13,7 +13,7 @@ import java.util.UUID;
 /**
  * What a node's disk could take of further replicas.
  *
- * @param spareBytes counts the saved join indices, which are deleted when the disk fills
+ * @param spareBytes counts the saved join indices and the deleted indices, which go when the disk fills
  * @param replicaBytes by group, for those of its replicas that are large
  */
 @Since(7)
@@ -39,7 +39,12 @@ public record DiskRoom(long spareBytes, Map<UUID, Long> replicaBytes) {
         File joins = folder.joinIndices().toFile();
         File root = joins.getParentFile();
         long keptFree = Math.min(MOST_KEPT_FREE, root.getTotalSpace() / 10);
-        return Optional.of(new DiskRoom(root.getUsableSpace() + bytesOf(joins) - keptFree, replicaBytes));
+        return Optional.of(new DiskRoom(
+                root.getUsableSpace()
+                        + bytesOf(joins)
+                        + bytesOf(folder.deleted().path().toFile())
+                        - keptFree,
+                replicaBytes));
     }
 
     /** Files come and go meanwhile, and one that has gone counts as empty. */

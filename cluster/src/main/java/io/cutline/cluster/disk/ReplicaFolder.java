@@ -109,10 +109,14 @@ public final class ReplicaFolder {
 
     /** Moves the replica to a place that nothing opens or deletes, and gives that place. */
     public Path keepAsForgotten() throws IOException {
-        Path kept = Files.createTempDirectory(Files.createDirectories(forgotten), path.getFileName() + "-");
-        Durable.syncFolder(forgotten.getParent());
+        return moveInto(forgotten);
+    }
+
+    Path moveInto(Path folder) throws IOException {
+        Path kept = Files.createTempDirectory(Files.createDirectories(folder), path.getFileName() + "-");
+        Durable.syncFolder(folder.getParent());
         Files.move(path, kept, StandardCopyOption.ATOMIC_MOVE);
-        Durable.syncFolder(forgotten);
+        Durable.syncFolder(folder);
         Durable.syncFolder(path.getParent());
         return kept;
     }

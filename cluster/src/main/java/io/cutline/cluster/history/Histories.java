@@ -212,6 +212,16 @@ public final class Histories implements AutoCloseable {
         return turnstile.tryAmong(addresses.values());
     }
 
+    /** Whether a leader of this history serves any node in reach, this one included. */
+    public CompletableFuture<Boolean> isLed() {
+        ClusterState own = stored.newest();
+        return turnstile
+                .confirmedTo(own.nodes().keySet())
+                .thenApply(states -> states.stream()
+                        .anyMatch(state ->
+                                state.ancestry().contains(own.ancestry().tip())));
+    }
+
     /** Enters the plan's history as its only voter. The roster outranks every state from before the override. */
     public void enterAlone(LossPlan plan) throws IOException {
         GroupInfo alone = discovery

@@ -51,6 +51,18 @@ public final class Turnstile {
                         : current.get());
     }
 
+    /** The states that a quorum has just confirmed to any of these nodes. They go by name, and so are of this history. */
+    CompletableFuture<List<ClusterState>> confirmedTo(Collection<String> nodes) {
+        List<CompletableFuture<Optional<ClusterState>>> calls = nodes.stream()
+                .map(node -> transport
+                        .call(node, CURRENT, Rpc.Empty.INSTANCE, OBJECTION_TIMEOUT)
+                        .handle((state, _) -> Optional.ofNullable(state)))
+                .toList();
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ ->
+                        calls.stream().flatMap(call -> call.join().stream()).toList());
+    }
+
     /** Empty if this node, or one at these addresses, is changing its history. Blocks for up to a second. */
     public Optional<Turn> tryAmong(Collection<String> addresses) {
         if (!taken.compareAndSet(false, true)) {

@@ -81,7 +81,12 @@ final class Heartbeats {
         beats.forEach((name, beat) -> {
             if (nowNanos - beat.atNanos() < pace.silent(beat.node()).toNanos()) {
                 NodeInfo heard = beat.node();
-                truth.put(name, heard.listedAfter(state.nodes().getOrDefault(name, heard.withSupplanting(false))));
+                NodeInfo known = state.nodes().get(name);
+                truth.put(
+                        name,
+                        known == null
+                                ? heard.withSupplanting(followsAForgottenNode(heard, state))
+                                : heard.listedAfter(known));
             }
         });
         // A cluster of one may change its address freely, so no newcomer is listed before it has had the chance.
@@ -91,6 +96,13 @@ final class Heartbeats {
         return truth.values().stream()
                 .filter(node -> !node.equals(state.nodes().get(node.name())))
                 .toList();
+    }
+
+    /** That may still have its lease, and count in the groups of an index that is being deleted. */
+    private static boolean followsAForgottenNode(NodeInfo node, ClusterState state) {
+        return state.holdersNamed(node.name())
+                .anyMatch(holder ->
+                        !holder.equals(Holder.UNKNOWN) && !Holder.of(node).isInPlaceOf(holder));
     }
 
     private static Optional<NodeInfo> onlyNodeOf(ClusterState state) {

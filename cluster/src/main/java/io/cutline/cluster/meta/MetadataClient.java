@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,6 +43,8 @@ import java.util.stream.Collectors;
  * process began, and later ones are newer, so nothing is ever done on the word of an old disk or a deposed leader.
  */
 public final class MetadataClient implements Catalog {
+    public static final Duration LEASE = Lease.LENGTH;
+
     private static final Duration SYNC_TIMEOUT = Duration.ofMillis(1500);
     private static final Duration SYNC_PATIENCE = Duration.ofSeconds(4);
     static final Duration CHANGE_PATIENCE = Duration.ofSeconds(20);
@@ -263,6 +266,8 @@ public final class MetadataClient implements Catalog {
         UUID id = UUID.randomUUID();
         long deadlineNanos = scheduler.nanoTime() + CHANGE_PATIENCE.toNanos();
         Asker asker = Asker.current();
+        long knownVersion = Math.max(1, state().version());
+        AtomicBoolean wasSent = new AtomicBoolean();
         CompletableFuture<Optional<MetadataMachine.Outcome>> reply = new CompletableFuture<>();
         Scheduler.Timer timer = scheduler.schedule(CHANGE_PATIENCE, () -> reply.complete(Optional.empty()));
         reply.whenComplete((_, _) -> timer.cancel());
@@ -276,7 +281,11 @@ public final class MetadataClient implements Catalog {
                             ? 0
                             : Math.max(0, deadlineNanos - scheduler.nanoTime() - timeout.toNanos());
                     var request = new MetadataMachine.Request(
-                            id, command, 0, Optional.of(timePassedBy(node, deadlineNanos - spareNanos)));
+                            id,
+                            command,
+                            0,
+                            Optional.of(timePassedBy(node, deadlineNanos - spareNanos)),
+                            wasSent.getAndSet(true) ? knownVersion : 0);
                     return transport
                             .call(node, MetadataCalls.SUBMIT, request, timeout)
                             .thenApply(Optional::of);

@@ -218,15 +218,16 @@ final class MetadataLeader {
             return CompletableFuture.completedFuture(
                     new MetadataMachine.Refused(ErrorCode.UNAVAILABLE, "not every node has been heard"));
         }
-        CompletableFuture<MetadataMachine.Outcome> outcome = log(request.id(), request.command());
+        CompletableFuture<MetadataMachine.Outcome> outcome =
+                log(request.id(), request.command(), request.resentAfter());
         request.expires()
                 .ifPresent(end -> undecided.putIfAbsent(
                         request.id(), new Logged(end, outcome.thenRunAsync(() -> {}, scheduler))));
         return outcome.copy();
     }
 
-    private CompletableFuture<MetadataMachine.Outcome> log(UUID id, Command command) {
-        return replica.submit(term, new MetadataMachine.Request(id, command, reign));
+    private CompletableFuture<MetadataMachine.Outcome> log(UUID id, Command command, long resentAfter) {
+        return replica.submit(term, new MetadataMachine.Request(id, command, reign, Optional.empty(), resentAfter));
     }
 
     CompletableFuture<Rpc.Empty> spread(long version) {
@@ -306,7 +307,7 @@ final class MetadataLeader {
         releaseSpreads();
         if (proposal.isDone()) {
             nextCommand(replica.state(), now)
-                    .ifPresent(command -> proposal = log(new UUID(random.nextLong(), random.nextLong()), command));
+                    .ifPresent(command -> proposal = log(new UUID(random.nextLong(), random.nextLong()), command, 0));
         }
     }
 

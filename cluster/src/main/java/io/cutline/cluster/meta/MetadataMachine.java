@@ -28,7 +28,7 @@ final class MetadataMachine implements Machine {
     private static final String FILE = "checkpoint";
     private static final String PINS = "pins";
     private static final int ENTRIES_PER_CHECKPOINT = 500;
-    /** A request is resent for seconds only, and this many take far longer. */
+    /** A request that is sent again after more than these is refused. */
     private static final int REMEMBERED_REQUESTS = 4096;
 
     sealed interface Entry {
@@ -43,16 +43,18 @@ final class MetadataMachine implements Machine {
      *
      * @param reign that of the leader which logged it
      * @param expires from then on no leader logs it. Empty in the log, and below wire level 8
+     * @param resentAfter if it is being sent again, a version from before its first attempt. Otherwise 0, as below wire level 8
      */
     @Tag(1)
     record Request(
             UUID id,
             Command command,
             @Added(tag = 6) long reign,
-            @Since(8) @Added(tag = 7, skippable = true) Optional<LeaderTime> expires)
+            @Since(8) @Added(tag = 7, skippable = true) Optional<LeaderTime> expires,
+            @Since(8) @Added(tag = 12, skippable = true) long resentAfter)
             implements Entry {
         Request(UUID id, Command command, long reign) {
-            this(id, command, reign, Optional.empty());
+            this(id, command, reign, Optional.empty(), 0);
         }
 
         Request(UUID id, Command command) {
@@ -101,8 +103,14 @@ final class MetadataMachine implements Machine {
                 metadataBlob = value;
                 yield new Done(state.version());
             }
-            case Request(UUID id, Command command, long reign, var _) ->
-                outcomes.computeIfAbsent(id, _ -> run(command, reign));
+            case Request(UUID id, Command command, long reign, var _, long resentAfter) ->
+                outcomes.computeIfAbsent(
+                        id,
+                        _ -> resentAfter > 0 && mayHaveForgottenAChangeAfter(resentAfter)
+                                ? new Refused(
+                                        ErrorCode.UNAVAILABLE,
+                                        "the metadata cannot tell whether the change was applied")
+                                : run(command, reign));
         };
         if (outcomes.size() > REMEMBERED_REQUESTS) {
             outcomes.pollFirstEntry();
@@ -112,6 +120,17 @@ final class MetadataMachine implements Machine {
             checkpoint(position);
         }
         return outcome;
+    }
+
+    /** A forgotten request that changed nothing may as well be applied now. */
+    private boolean mayHaveForgottenAChangeAfter(long version) {
+        return outcomes.size() >= REMEMBERED_REQUESTS
+                && outcomes.values().stream()
+                                .filter(Done.class::isInstance)
+                                .map(done -> ((Done) done).version())
+                                .findFirst()
+                                .orElse(state.version())
+                        > version;
     }
 
     private Outcome run(Command command, long reign) {

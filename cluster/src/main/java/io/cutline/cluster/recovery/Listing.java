@@ -70,8 +70,12 @@ final class Listing {
         return stamp.isPresent();
     }
 
+    Optional<UUID> index() {
+        return stamp.flatMap(Stamp::index);
+    }
+
     boolean isDeletedIn(ClusterState state) {
-        return stamp.flatMap(Stamp::index).filter(state.deleted()::contains).isPresent();
+        return index().filter(state.deleted()::contains).isPresent();
     }
 
     /**

@@ -11,6 +11,7 @@ import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.meta.MetadataSalvage;
 import io.cutline.core.ErrorCode;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.Deletion;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.raft.CommitMark;
 import io.cutline.raft.CorruptReplicaException;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -110,7 +112,26 @@ final class ManagedReplica {
         } else {
             LOG.info("Deleting the replica of group {}", id);
         }
+        if (state.groups().noneMatch(group -> group.id().equals(id))) {
+            keepAsDeleted(state);
+        }
         folder.delete();
+    }
+
+    /** A node that was away for the whole deletion does not know the index's name. */
+    private void keepAsDeleted(ClusterState state) throws IOException {
+        Optional<Map.Entry<String, Deletion>> deletion = state.deletions().entrySet().stream()
+                .filter(each -> each.getValue().groups().stream()
+                        .anyMatch(group -> group.id().equals(id)))
+                .findAny();
+        UUID index = deletion.map(each -> each.getValue().index())
+                .or(listing()::index)
+                .orElse(id);
+        for (ReplicaFolder files : List.of(folder, folder.aside())) {
+            if (files.has(Mark.WHOLE) && files.hasHadLeader()) {
+                context.deleted().keep(files, deletion.map(Map.Entry::getKey).orElse("_unknown"), index);
+            }
+        }
     }
 
     /** A disk that is too full for the note needs the deletion all the more. */

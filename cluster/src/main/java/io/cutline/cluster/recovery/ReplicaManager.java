@@ -1,6 +1,7 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.disk.DeletedReplicas;
 import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.core.ErrorCode;
@@ -55,7 +56,8 @@ public final class ReplicaManager implements AutoCloseable {
             ReplicaCalls peers,
             PeerHealth health,
             Semaphore opening,
-            StartCheck starts) {}
+            StartCheck starts,
+            DeletedReplicas deleted) {}
 
     /** What this node should hold. */
     public interface Duties {
@@ -98,7 +100,13 @@ public final class ReplicaManager implements AutoCloseable {
             StartCheck starts) {
         int parallelOpens = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
         this.context = new Context(
-                transport.self(), metadata, new ReplicaCalls(transport), health, new Semaphore(parallelOpens), starts);
+                transport.self(),
+                metadata,
+                new ReplicaCalls(transport),
+                health,
+                new Semaphore(parallelOpens),
+                starts,
+                folder.deleted());
         this.folder = folder;
         this.duties = duties;
         transport.serve(ReplicaCalls.NODE, (_, _) -> report());

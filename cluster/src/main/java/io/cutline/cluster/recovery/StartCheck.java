@@ -89,7 +89,7 @@ public final class StartCheck {
         String why = note.hasStayedWith(process())
                 ? "this disk lacks writes that it had when it last stopped. Start it on the right disk"
                 : "last served at " + note.address()
-                        + (note.address().equals(self.transport()) ? " from another machine or folder" : "")
+                        + (note.address().equals(self.transport()) ? " from another machine, volume or folder" : "")
                         + ", so this disk may be a copy that lacks later writes. Start the original there";
         return "it may be the only replica, and %s. To go on with this disk, run: cutline admin accept-data-loss %s"
                 .formatted(

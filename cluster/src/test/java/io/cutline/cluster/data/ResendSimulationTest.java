@@ -175,6 +175,21 @@ class ResendSimulationTest {
     }
 
     @Test
+    void aWriteThatWaitedInALinkIsAppliedOnlyIfItsClientIsStillThere() {
+        Story story = new Story(1, false, List.of());
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        story.sim.network().slowDown("client", Duration.ofSeconds(8));
+        story.writeAndHangUp(story.documents, List.of("abandoned"), Duration.ofSeconds(1));
+        story.write(story.documents, List.of("awaited"));
+        story.sim.run(Duration.ofSeconds(1));
+        story.sim.network().heal();
+        story.sim.run(Duration.ofSeconds(30));
+
+        assertThat(story.shards.get("n0").get(0).ids()).containsExactly("first", "awaited");
+    }
+
+    @Test
     void bulksGetTheirOwnAnswersThoughOthersLeaveTheirRequest() {
         Seeds.run(50, 500, seed -> {
             Story story = new Story(seed, true, List.of(), CROWD);

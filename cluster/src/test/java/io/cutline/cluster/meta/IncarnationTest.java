@@ -87,6 +87,38 @@ class IncarnationTest {
         assertThat(replica.state().lastServed()).singleElement().matches(note -> note.hasStayedWith(second));
     }
 
+    @Test
+    void aNewcomerDoesNotEndADeletionForAForgottenNodeOfItsName() {
+        List<String> hosts = List.of("n0", "n3", "n4");
+        sim.network().heal();
+        MetadataClient forgotten = start(sim.start("n3"), "n3", FIRST);
+        // Otherwise a fifth node would make it a voter of the metadata.
+        first.submit(new Command.Drain("n3", true));
+        sim.run(Duration.ofSeconds(1));
+        start(sim.start("n4"), "n4", FIRST);
+        first.submit(new Command.CreateIndex(new IndexInfo(
+                "j",
+                new UUID(0, 3),
+                0,
+                true,
+                new IndexSettings(1, 2, 1),
+                Mapping.EMPTY,
+                List.of(new GroupInfo(new UUID(1, 2), 0, 1, hosts, hosts)))));
+        sim.run(Duration.ofSeconds(1));
+        List.of("n3", "n4").forEach(node -> sim.network().isolate(node, List.of("n0", "n1", "n2", "n5")));
+        first.submit(new Command.DeleteIndex("j"));
+        sim.run(Duration.ofSeconds(10));
+        var forgetting = first.submit(new Command.ForgetNode("n3"));
+        sim.run(Duration.ofSeconds(1));
+        assertThat(forgetting).isCompleted();
+
+        start(sim.start("newcomer"), "n3", new Incarnation(2, 2, 2));
+
+        assertThat(sim.runUntil(() -> !replica.state().deletions().containsKey("j"), Duration.ofMinutes(2)))
+                .isTrue();
+        assertThat(forgotten.holdsWriteLease()).isFalse();
+    }
+
     @ParameterizedTest
     @CsvSource({"1,1", "1,2", "2,1"})
     void aRestartWithTheSameSocketOrLockLeavesNothingToWaitFor(long socket, long lock) {
@@ -104,7 +136,7 @@ class IncarnationTest {
     private MetadataClient start(SimNode node, String name, Incarnation incarnation) {
         NodeInfo info = new NodeInfo(name, name, "", "", "", true, false).withIncarnation(Optional.of(incarnation));
         var client = new MetadataClient(info, node, node, () -> Optional.of(VOTERS));
-        client.start(_ -> true, () -> true, _ -> {});
+        client.start(_ -> true, () -> client.state().deletions().isEmpty(), _ -> {});
         sim.run(Duration.ofSeconds(5));
         return client;
     }

@@ -141,6 +141,24 @@ class LateChangesTest {
     }
 
     @Test
+    void aChangeWhoseAnswerWasLostIsNotAppliedAgainAfterThousandsOfOthers() {
+        sim.network().block("n0", "n2");
+        CompletableFuture<Long> resent = submit("n2", new Command.Drain("n1", true));
+        assertThat(replica.state().nodes().get("n1").draining()).isTrue();
+        for (int i = 0; i < 5000; i++) {
+            clients.get("n0").submit(new Command.Drain("n1", false));
+        }
+        sim.run(Duration.ofMillis(500));
+        assertThat(replica.state().nodes().get("n1").draining()).isFalse();
+
+        sim.network().heal();
+        sim.run(MetadataClient.CHANGE_PATIENCE);
+
+        assertThat(resent).isDone();
+        assertThat(replica.state().nodes().get("n1").draining()).isFalse();
+    }
+
+    @Test
     void aChangeIsNotSentOnceItsClientHasGone() {
         AtomicBoolean isPresent = new AtomicBoolean(true);
         Asker asker = new Asker(() -> CompletableFuture.completedFuture(isPresent.get()));

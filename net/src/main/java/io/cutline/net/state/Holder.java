@@ -26,7 +26,7 @@ public record Holder(
         return matches(other, Incarnation::excludes);
     }
 
-    /** Whether they have one address and one data folder, as after a reboot. A clone of the whole volume passes too. */
+    /** Whether they have one address and one data folder, as after a reboot. A clone of a volume that has no name passes too. */
     boolean hasFolderOf(Holder other) {
         return matches(other, (a, b) -> a.folder() == b.folder());
     }

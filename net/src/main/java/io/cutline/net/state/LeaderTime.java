@@ -15,6 +15,11 @@ public record LeaderTime(long leadership, long nanos) {
 
     /** What a leader said, and this node's clock when that had arrived. */
     public record Heard(LeaderTime said, long arrivedNanos) {
+        /** The leader's time when this node's clock reads that, or somewhat less, if both clocks run alike. */
+        public LeaderTime likelyAt(long ownNanos) {
+            return new LeaderTime(said.leadership, said.nanos + ownNanos - arrivedNanos);
+        }
+
         /** An instant that the leader has passed when this node's clock reads that. Its clock may run a twentieth slower. */
         public LeaderTime passedBy(long ownNanos) {
             long aheadNanos = ownNanos - arrivedNanos;

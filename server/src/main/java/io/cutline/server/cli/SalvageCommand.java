@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "salvage",
         description = {
-            "Prints the documents of a replica in forgotten/, as the body of a bulk.",
+            "Prints the documents of a replica in forgotten/ or deleted/, as the body of a bulk.",
             "It changes nothing, and the node may be running. Each action is a create, which overwrites no document."
         })
 final class SalvageCommand implements Callable<Integer> {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -136,6 +137,15 @@ final class Reading implements AutoCloseable {
         } catch (CutlineException e) {
             own.charge(before - own.chargedBytes());
             throw e;
+        }
+    }
+
+    /** Gives up if the client goes, or the request's time runs out. */
+    void await(CompletableFuture<?> work, Duration lookEvery) {
+        while (!work.thenApply(_ -> true)
+                .completeOnTimeout(false, lookEvery.toMillis(), TimeUnit.MILLISECONDS)
+                .join()) {
+            own.checkpoint();
         }
     }
 

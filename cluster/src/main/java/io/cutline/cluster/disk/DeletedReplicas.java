@@ -1,0 +1,99 @@
+package io.cutline.cluster.disk;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import io.cutline.core.disk.Durable;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas of deleted indices. No node can tell a deletion that a proxy has held back from one that is meant, so they are kept for a
+ * day of this process's time, or until their room is needed. Thread-safe. See journal/bugs/122-abandoned-delete.md.
+ */
+public final class DeletedReplicas {
+    private static final Logger LOG = LoggerFactory.getLogger(DeletedReplicas.class);
+
+    public static final Duration PURGE_EVERY = Duration.ofSeconds(1);
+    static final Duration KEEP_FOR = Duration.ofDays(1);
+
+    private static final CharMatcher PORTABLE = CharMatcher.anyOf("abcdefghijklmnopqrstuvwxyz0123456789-_");
+
+    private final Path root;
+    private final Path trash;
+    private final BooleanSupplier isRoomNeeded;
+    private final LongSupplier clock;
+
+    /** By the index's folder, oldest first. */
+    private final SequencedMap<Path, Long> keptNanos = new LinkedHashMap<>();
+
+    DeletedReplicas(Path root, Path trash, BooleanSupplier isRoomNeeded, LongSupplier clock) {
+        this.root = root;
+        this.trash = trash;
+        this.isRoomNeeded = isRoomNeeded;
+        this.clock = clock;
+        Stream.ofNullable(root.toFile().listFiles())
+                .flatMap(Stream::of)
+                // An earlier build may have left somebody else a folder of this name.
+                .filter(index -> index.getName().matches(".*-[-\\p{XDigit}]{36}"))
+                .sorted(Comparator.comparingLong(File::lastModified))
+                .forEach(index -> keptNanos.put(index.toPath(), clock.getAsLong()));
+    }
+
+    Path path() {
+        return root;
+    }
+
+    /** Moves the replica here, unless the disk has no room to spare. */
+    public synchronized void keep(ReplicaFolder replica, String name, UUID index) throws IOException {
+        if (isRoomNeeded.getAsBoolean()) {
+            return;
+        }
+        Path folder = root.resolve(Ascii.truncate(PORTABLE.negate().replaceFrom(name, '_'), 100, "") + "-" + index);
+        Files.createDirectories(root);
+        Durable.syncFolder(root.getParent());
+        keptNanos.putLast(folder, clock.getAsLong());
+        LOG.info("A replica of a deleted index is kept for up to a day in {}", replica.moveInto(folder));
+    }
+
+    /** Deletes those that are due. It may take as long as the disk does. */
+    public void purge() {
+        try {
+            for (Optional<Path> due = nextDue(); due.isPresent(); due = nextDue()) {
+                IOUtils.rm(due.get());
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot empty {}: {}", root, e.toString());
+        }
+    }
+
+    /** Renames first, so that a crash leaves no half of an index. */
+    private synchronized Optional<Path> nextDue() throws IOException {
+        Map.Entry<Path, Long> oldest = keptNanos.firstEntry();
+        if (oldest == null
+                || (clock.getAsLong() - oldest.getValue() < KEEP_FOR.toNanos() && !isRoomNeeded.getAsBoolean())) {
+            return Optional.empty();
+        }
+        Path doomed = trash.resolve(UUID.randomUUID().toString());
+        if (Files.exists(oldest.getKey())) {
+            Files.move(oldest.getKey(), doomed, StandardCopyOption.ATOMIC_MOVE);
+        }
+        keptNanos.pollFirstEntry();
+        return Optional.of(doomed);
+    }
+}

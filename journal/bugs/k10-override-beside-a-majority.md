@@ -1,0 +1,16 @@
+# `accept-metadata-loss` split a cluster whose majority was only cut off (K10)
+
+**Found by** the developers, by reading.
+
+**How it showed.** A voter that was cut off for 7 s took the command, and began a second history (`repro/override_beside_a_living_majority.py brief`). So did one that reached the leader through a fourth node (`partial`).
+
+**Cause.** Two seconds of silence on its own direct links counted as death.
+
+**Fix.** The command waits until its node's lease on queries has lapsed. Meanwhile, and once afterwards, it asks every node in reach for a state that a quorum has just confirmed. Any such state refuses it.
+
+**Test.** `TwoHistoriesTest.anOverrideDuringABriefPartitionChangesNothing`. Only the script has a fourth node.
+
+**Cost.** The command takes a second longer, or up to 12 s just after the loss. Waiting for the write lease would only move the line, by 50 s of outage.
+
+**What no fix can close.** Behind a whole and lasting partition, the node sees exactly what it would if the majority were dead, where the command must work. And the majority sees one dead node, beside which it must serve (promise 6).
+So both go on (`lasting`). Documents are safe so far, since each group has its majority on one side at most. Giving a side up takes `rejoin`, which moves its replicas to `forgotten/`, where `cutline salvage` reads them.
