@@ -71,6 +71,26 @@ class AdminTest {
 
     @Test
     @Execution(CONCURRENT)
+    void fieldsThatWereTypedByEarlierTemplatesAreToBeSentAgain() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            var dynamic = Map.of(Mapping.ROOT, Mapping.Dynamic.TRUE);
+            cluster.admin()
+                    .createIndex("a", IndexSettings.DEFAULT, new Mapping(List.of(), dynamic, "", 0, 0))
+                    .join();
+            IndexInfo stale = cluster.state().requireIndex("a");
+            cluster.admin()
+                    .putMapping("a", new Mapping(List.of(), dynamic, "", 0, 0, Map.of(), Optional.of(List.of())))
+                    .join();
+
+            assertRefused(
+                    cluster.admin().offerFields(stale, MAPPING.fields()).thenAccept(_ -> {}), ErrorCode.OVERLOADED);
+            assertThat(cluster.state().requireIndex("a").mapping().fields()).isEmpty();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void everyNodeKnowsAChangeOnceItIsAcknowledged() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3);
                 Stalls stalls = new Stalls(root)) {
