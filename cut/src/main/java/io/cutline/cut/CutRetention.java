@@ -170,9 +170,13 @@ final class CutRetention {
         return dated.ageAt(scheduler.nanoTime()).compareTo(age) > 0;
     }
 
+    /** Of each index's latest epoch, since no earlier one can be read. */
     private static Map<UUID, Cut.Numbers> oldestNumbers(Stream<DatedCut> oldestFirst) {
         Map<UUID, Cut.Numbers> oldest = new LinkedHashMap<>();
-        oldestFirst.forEach(dated -> dated.cut().indices().forEach(oldest::putIfAbsent));
+        oldestFirst.forEach(dated -> dated.cut()
+                .indices()
+                .forEach((index, numbers) ->
+                        oldest.merge(index, numbers, (first, next) -> next.epoch() > first.epoch() ? next : first)));
         return oldest;
     }
 }

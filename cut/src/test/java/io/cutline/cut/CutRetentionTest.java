@@ -46,7 +46,7 @@ class CutRetentionTest {
 
             @Override
             public Optional<Shard> opened(IndexInfo index, int shard) {
-                return Optional.of(replica.shard).filter(_ -> index.equals(b));
+                return Optional.of(replica.shard).filter(_ -> index.uuid().equals(b.uuid()));
             }
 
             @Override
@@ -116,6 +116,18 @@ class CutRetentionTest {
         world.start(REPLICA);
         world.sim.run(Duration.ofSeconds(5));
         assertKeptFor(90);
+    }
+
+    @Test
+    void aCutThatAnAcceptedLossHasVoidedHidesNoLaterLease() {
+        IndexInfo next = b.inNextEpoch();
+        world.state = world.state.withIndex(next);
+        world.sim.run(Duration.ofSeconds(5));
+        try (CutLease later =
+                world.cuts(HOLDER).acquire(world.wanted(false, "b")).join()) {
+            held = later.cut().seqNos(next)[0];
+            assertKeptFor(120);
+        }
     }
 
     @Test

@@ -108,11 +108,11 @@ public final class Making {
         throw ErrorCode.UNAVAILABLE.error("the indices or their aliases change too fast for a snapshot");
     }
 
-    /** One that has yet to open has taken no write. It is refused if it is named, and otherwise left out. */
+    /** A new one that has yet to open has taken no write. It is refused if it is named, and otherwise left out. */
     private List<IndexInfo> chosenIn(ClusterState state) {
         Map<String, List<String>> names = new HashMap<>();
         for (IndexInfo index : state.indices().values()) {
-            if (index.open()) {
+            if (index.mayHoldDocuments()) {
                 names.put(
                         index.name(),
                         Stream.concat(Stream.of(index.name()), index.aliases().keySet().stream())
@@ -121,7 +121,14 @@ public final class Making {
                 throw index.notOpen();
             }
         }
-        return request.indices().among(names).stream().map(state::requireIndex).toList();
+        List<IndexInfo> chosen =
+                request.indices().among(names).stream().map(state::requireIndex).toList();
+        for (IndexInfo index : chosen) {
+            if (!index.open()) {
+                throw index.notOpen();
+            }
+        }
+        return chosen;
     }
 
     private Ended finish(Moment moment, Map<UUID, Manifest> bases) throws IOException {
@@ -207,7 +214,7 @@ public final class Making {
     private void tidy(boolean hasLeftPieces) {
         try {
             if (hasLeftPieces || archive.hasOutlivedABase(snapshot)) {
-                archive.sweep();
+                archive.sweep(parts::beingRestored);
             }
         } catch (IOException e) {
             LOG.warn("Unused files stay in the repository of {}: {}", snapshot, Parts.reasonOf(e));

@@ -7,12 +7,15 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.cut.CutService;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.Repository;
+import io.cutline.net.state.Restoring;
 import io.cutline.snapshot.archive.Archive;
 import io.cutline.snapshot.store.BlobStores;
 import io.cutline.snapshot.store.RepositorySettings;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.lucene.util.IOSupplier;
 
@@ -25,6 +28,14 @@ record Parts(ClusterNode node, CutService cuts, BlobStores stores) {
     /** With every change that was acknowledged before this call. */
     ClusterState currentState() {
         return node.catalog().sync().join();
+    }
+
+    /** The ids of those snapshots, as of this call. */
+    List<UUID> beingRestored() {
+        return currentState().indices().values().stream()
+                .flatMap(index -> index.restoring().filter(Restoring::goesOn).stream())
+                .map(Restoring::snapshotId)
+                .toList();
     }
 
     Transport transport() {

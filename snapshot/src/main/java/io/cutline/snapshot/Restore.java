@@ -6,6 +6,7 @@ import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.AliasWrites;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
@@ -34,8 +35,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** One request to restore. It creates all its indices in one step, and they then need neither it nor its node. */
 public final class Restore {
@@ -84,10 +88,45 @@ public final class Restore {
         Definitions definitions =
                 archive.getRecord(Definitions.class, ended.definitions().orElseThrow());
         boolean isWhole = sources.keySet().equals(held.keySet());
-        parts.node()
-                .admin()
-                .submitPlanned(state -> plan(state, sources, definitions, isWhole))
-                .join();
+        while (!submits(state -> plan(state, sources, definitions, isWhole))) {
+            indices.clear();
+            leftAlone.clear();
+        }
+    }
+
+    /** False if an alias was taken after it was planned. The next plan leaves that one alone. */
+    private boolean submits(Function<ClusterState, Command> plan) {
+        try {
+            parts.node().admin().submitPlanned(plan).join();
+            return true;
+        } catch (CompletionException e) {
+            if (CutlineException.of(e).code() == ErrorCode.VERSION_CONFLICT
+                    && !new Command.RequireUnused(aliases()).holdsIn(parts.currentState())) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    private List<String> aliases() {
+        return indices.stream()
+                .flatMap(index -> index.aliases().keySet().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Deletes those of its indices that have yet to open, and says whether there were any. */
+    boolean takeBack() {
+        var admin = parts.node().admin();
+        indices.forEach(index -> admin.submit(new Command.FailRestore(index.uuid(), "it was deleted meanwhile"))
+                .join());
+        Set<UUID> own = indices.stream().map(IndexInfo::uuid).collect(Collectors.toSet());
+        List<IndexInfo> failed = parts.currentState().indices().values().stream()
+                .filter(index -> own.contains(index.uuid()) && !index.open())
+                .toList();
+        failed.forEach(index ->
+                admin.deleteIndex(index.name(), Optional.of(index.uuid())).join());
+        return !failed.isEmpty();
     }
 
     /** @param isWhole whether every index of the snapshot comes back, under its own name */
@@ -116,6 +155,9 @@ public final class Restore {
             definitions
                     .templates()
                     .forEach(template -> plan.offer(template.name(), new Command.PutTemplate(template, true)));
+        }
+        if (WireLevel.allows(8)) {
+            plan.steps.addFirst(new Command.RequireUnused(aliases()));
         }
         return new Command.Together(plan.steps);
     }

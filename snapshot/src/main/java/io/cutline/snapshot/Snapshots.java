@@ -192,7 +192,7 @@ public final class Snapshots {
             archive.delete(snapshot);
         }
         try {
-            archive.sweep();
+            archive.sweep(parts::beingRestored);
         } catch (IOException e) {
             throw new IOException("the deletion stands, but its files are left: " + Parts.reasonOf(e), e);
         }
@@ -201,7 +201,7 @@ public final class Snapshots {
     /** As {@link Archive#sweep}. */
     public LongSummaryStatistics cleanUp(Repository repository) throws IOException {
         requireWritable(repository);
-        return parts.archive(repository).sweep();
+        return parts.archive(repository).sweep(parts::beingRestored);
     }
 
     /** Returns once the indices exist. */
@@ -221,6 +221,10 @@ public final class Snapshots {
             restore.start(repository, snapshot);
         } catch (Damaged e) {
             throw ErrorCode.RESTORE_FAILED.error(snapshot.name(), " is damaged: ", e.getMessage());
+        }
+        // A sweep looks for restores after the snapshot has gone, so one of the two sees the other.
+        if (parts.archive(repository).begun(snapshot.name()).isEmpty() && restore.takeBack()) {
+            throw missing(repository, name);
         }
         return restore;
     }

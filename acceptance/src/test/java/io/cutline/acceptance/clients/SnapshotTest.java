@@ -202,6 +202,55 @@ class SnapshotTest {
         assertThat(filesUnder(root.resolve("deaths"))).isEmpty();
     }
 
+    @Test
+    void noPatternPassesOverAnIndexThatIsBeingRestored() {
+        register("halfway", FAST);
+        send("PUT /_snapshot/halfway/one" + WAIT, "{'indices': 'orders'}").require();
+        send("PUT /half_open", "{}").require();
+        register("halfway", SLOW);
+        send("POST /_snapshot/halfway/one/_restore", renamedTo("half_")).require();
+        try {
+            assertThat(List.of(
+                            send("GET /half_*/_count", ""),
+                            send("GET /half_*/_search", ""),
+                            send("POST /half_*/_delete_by_query", "{'query': {'match_all': {}}}"),
+                            send("PUT /_cuts/half", "{'indices': ['half_*']}"),
+                            send("PUT /_snapshot/halfway/two", "{'indices': 'half_*'}")))
+                    .allSatisfy(answer -> assertThat(answer.body()).contains("is being restored"));
+            send("GET /half_*,-half_orders/_search", "").require();
+        } finally {
+            send("DELETE /half_orders", "").require();
+        }
+    }
+
+    @Test
+    void ofSeveralRestoresAtOnceOneTakesTheAlias() {
+        register("rivals", FAST);
+        send("PUT /rival", "{'aliases': {'contested': {}}}").require();
+        send("PUT /_snapshot/rivals/one" + WAIT, "{'indices': 'rival'}").require();
+        send("DELETE /rival", "").require();
+        // Cold nodes are too far apart to meet.
+        IntStream.range(0, 4).forEach(_ -> restoreRivalsAtOnce());
+    }
+
+    private void restoreRivalsAtOnce() {
+        List<CompletableFuture<Response>> restores = IntStream.range(0, 3)
+                .mapToObj(node -> CompletableFuture.supplyAsync(
+                        () -> send(
+                                cluster.rest(node),
+                                "POST /_snapshot/rivals/one/_restore" + WAIT,
+                                renamedTo("r" + node)),
+                        Thread::startVirtualThread))
+                .toList();
+        assertThat(restores.stream()
+                        .map(restore ->
+                                restore.join().require().at("/not_restored/0").asText()))
+                .containsExactlyInAnyOrder("", "contested", "contested");
+        assertThat(send("GET /_alias/contested", "").require()).hasSize(1);
+        IntStream.range(0, 3)
+                .forEach(node -> send("DELETE /r" + node + "rival", "").require());
+    }
+
     /** The leader's log has none of the documents. */
     @Test
     void replicasThatAreAddedLaterHaveTheRestoredDocuments() {

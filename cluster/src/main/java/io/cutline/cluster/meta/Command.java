@@ -543,6 +543,23 @@ public sealed interface Command {
         }
     }
 
+    /** Changes nothing. It keeps the steps that it is {@link Together} with from names that an index or an alias has. */
+    @Since(8)
+    @Tag(84)
+    record RequireUnused(List<String> names) implements Command {
+        public boolean holdsIn(ClusterState state) {
+            return names.stream().allMatch(name -> state.named(name).isEmpty());
+        }
+
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            if (!holdsIn(state)) {
+                throw ErrorCode.VERSION_CONFLICT.error("one of the names ", names, " has just been taken");
+            }
+            return state;
+        }
+    }
+
     /** Gives up the restore of an index, unless that has opened. */
     @Tag(83)
     record FailRestore(UUID index, String reason) implements Command {

@@ -61,6 +61,11 @@ public record IndexInfo(
         return Math.floorMod(StringHelper.murmurhash3_x86_32(new BytesRef(id), 0), shards);
     }
 
+    /** A new index has none until it opens. One that is being restored has its snapshot's. */
+    public boolean mayHoldDocuments() {
+        return open || restoring.isPresent();
+    }
+
     /** Not INDEX_NOT_FOUND, since the name is taken. */
     public CutlineException notOpen() {
         return ErrorCode.UNAVAILABLE.error(describeNotOpen());
@@ -82,6 +87,9 @@ public record IndexInfo(
     }
 
     public void requireWhole() {
+        if (restoring.isPresent()) {
+            throw notOpen();
+        }
         describeUnfinished().ifPresent(reason -> {
             throw ErrorCode.UNAVAILABLE.error(reason);
         });

@@ -370,7 +370,7 @@ public final class DocumentEndpoints {
         if (!named.stream().allMatch(IndexInfo::open)) {
             // A new index has no documents until it opens, and a lease does not tell whether it has.
             named = catalog.sync().join().named(name).stream()
-                    .filter(index -> index.open() || index.restoring().isPresent())
+                    .filter(IndexInfo::mayHoldDocuments)
                     .toList();
         }
         return named.isEmpty()

@@ -98,10 +98,10 @@ public final class Targets {
         return List.copyOf(found.values());
     }
 
-    /** The open indices that the caller may read, and that have a name or an alias of this pattern. */
+    /** The indices that may hold documents, that the caller may read, and that have a name or an alias of this pattern. */
     public static List<IndexInfo> matching(String pattern, ClusterState state, Caller caller) {
         return state.indices().values().stream()
-                .filter(index -> index.open() && caller.may(Right.READ, index.name()))
+                .filter(index -> index.mayHoldDocuments() && caller.may(Right.READ, index.name()))
                 .filter(index -> isCalled(pattern, FormerNames.namesOf(index)))
                 .toList();
     }

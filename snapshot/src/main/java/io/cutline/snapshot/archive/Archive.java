@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOSupplier;
@@ -208,9 +209,13 @@ public final class Archive {
         store.delete(snapshot.key());
     }
 
-    /** Deletes the blobs that no snapshot needs, and gives their sizes. */
-    public LongSummaryStatistics sweep() throws IOException {
-        return new Sweep(this, store).run();
+    /**
+     * Deletes the blobs that no snapshot needs, and gives their sizes.
+     *
+     * @param beingRestored gives the ids of those snapshots. While one of them is a deleted one, nothing is freed
+     */
+    public LongSummaryStatistics sweep(Supplier<List<UUID>> beingRestored) throws IOException {
+        return new Sweep(this, store, beingRestored).run();
     }
 
     private <T> Optional<T> readRecord(Class<T> type, String key) throws IOException {

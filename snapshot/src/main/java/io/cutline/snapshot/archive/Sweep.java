@@ -8,11 +8,13 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** One collection of a repository's garbage. It may be paused or stopped at any step. */
-record Sweep(Archive archive, BlobStore store) {
+record Sweep(Archive archive, BlobStore store, Supplier<List<UUID>> beingRestored) {
     /** Anything else is somebody's own file, or another repository's. */
     private static final Pattern OURS = Pattern.compile(
             "%s/%s/([0-9a-f]{64}|%s)(\\.%2$s\\.part)?".formatted(Archive.DATA, Archive.ID, Archive.ENDED));
@@ -35,7 +37,9 @@ record Sweep(Archive archive, BlobStore store) {
                 if (first.isPresent()) {
                     throw new Damaged(first.get());
                 }
-                return delete(garbage);
+                boolean inUse = beingRestored.get().stream()
+                        .anyMatch(id -> garbage.containsKey(Archive.folderOf(id) + Archive.ENDED));
+                return delete(inUse ? Map.of() : garbage);
             }
             snapshots = again;
         }

@@ -82,7 +82,7 @@ class ArchiveSimulationTest {
             if (!all.isEmpty() && random.nextInt(3) > 0) {
                 archive.delete(all.get(random.nextInt(all.size())));
             }
-            archive.sweep();
+            archive.sweep(List::of);
         }
 
         private void step() throws IOException {
@@ -123,6 +123,19 @@ class ArchiveSimulationTest {
         assertThat(borrowed).isGreaterThan(seeds);
     }
 
+    @Test
+    void theFilesOfADeletedSnapshotOutlastItsRestore() throws IOException {
+        random = new SplittableRandom(1);
+        make(observer, "raced");
+        SnapshotName raced = observer.list().getFirst();
+        Set<String> needed = Set.copyOf(neededKeys());
+        observer.delete(raced);
+        observer.sweep(() -> List.of(raced.id()));
+        assertThat(Sets.difference(needed, blobs.keySet())).isSubsetOf(raced.key());
+        observer.sweep(List::of);
+        assertThat(blobs).isEmpty();
+    }
+
     /** Too rare among the seeds. */
     @Test
     void aSweepMayChooseAtAnyStepOfASnapshotAndDeleteAfterItsEnd() throws IOException {
@@ -138,7 +151,7 @@ class ArchiveSimulationTest {
                         if (left.getAndDecrement() == 0) {
                             observer.delete(base);
                             NavigableMap<String, byte[]> swept = new TreeMap<>(blobs);
-                            new Archive(new MemoryStore(swept, () -> {})).sweep();
+                            new Archive(new MemoryStore(swept, () -> {})).sweep(List::of);
                             doomed.addAll(Sets.difference(blobs.keySet(), swept.keySet()));
                         }
                     })),
@@ -197,7 +210,7 @@ class ArchiveSimulationTest {
                 observer.delete(snapshot);
             }
         }
-        observer.sweep();
+        observer.sweep(List::of);
         assertThat(blobs.keySet()).as("seed %d", seed).isEqualTo(neededKeys());
     }
 
