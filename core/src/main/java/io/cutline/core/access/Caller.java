@@ -13,15 +13,27 @@ import java.util.function.Supplier;
  * @param rights asked at each check, so that a change reaches connections that are open
  * @param loginHolds false once the user is deleted or has another password. The name then proves nothing
  * @param limits asked like the rights. Of each resource, the strictest among the caller's roles
+ * @param catchUp returns once the others have every acknowledged change, or throws UNAVAILABLE. It may block
  */
 public record Caller(
         String name,
         Supplier<Rights> rights,
         BooleanSupplier loginHolds,
         Supplier<Map<Limit.Resource, Limit>> limits,
+        Runnable catchUp,
         Audit audit) {
     /** The node itself, and every client of a cluster without security. */
     public static final Caller UNRESTRICTED = new Caller("cutline", () -> Rights.ALL);
+
+    /** One that is never behind. */
+    public Caller(
+            String name,
+            Supplier<Rights> rights,
+            BooleanSupplier loginHolds,
+            Supplier<Map<Limit.Resource, Limit>> limits,
+            Audit audit) {
+        this(name, rights, loginHolds, limits, () -> {}, audit);
+    }
 
     /** One without limits, whom nobody audits. */
     public Caller(String name, Supplier<Rights> rights, BooleanSupplier loginHolds) {
@@ -34,7 +46,7 @@ public record Caller(
     }
 
     public Caller auditedBy(Audit other) {
-        return new Caller(name, rights, loginHolds, limits, other);
+        return new Caller(name, rights, loginHolds, limits, catchUp, other);
     }
 
     /** Whether what the user of this name does is this caller's own. */

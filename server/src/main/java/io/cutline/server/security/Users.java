@@ -193,6 +193,11 @@ public final class Users {
                 },
                 () -> find(name).filter(holds).isPresent(),
                 () -> access(find(name).orElse(atLogin), logins.known()).limits(),
+                () -> {
+                    if (!isFirst(name) && !catalog.holdsLease()) {
+                        requireCurrent();
+                    }
+                },
                 Audit.NONE);
     }
 

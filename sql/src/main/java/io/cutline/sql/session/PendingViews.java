@@ -55,6 +55,7 @@ final class PendingViews {
         }
         String sqlState = "00000";
         try {
+            host.caller().catchUp().run();
             changes.forEach(change -> host.caller().require(Right.ADMIN, change.name()));
             store.change(changes).join();
         } catch (RuntimeException e) {

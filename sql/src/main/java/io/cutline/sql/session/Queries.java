@@ -345,6 +345,7 @@ final class Queries implements QueryResult.Owner {
     @Override
     public void reading(Snapshot snapshot, CancellationToken watch) {
         transaction.requireNotFailed();
+        host.caller().catchUp().run();
         snapshot.report()
                 .ifPresent(cut -> cut.indices().forEach(index -> host.caller().require(Right.READ, index.name())));
         active = watch;

@@ -150,6 +150,7 @@ final class SqlSession implements Session {
 
     private Prepared prepareQuery(List<Token> tokens, List<Type> declared, boolean described) {
         transaction.requireNotFailed();
+        host.caller().catchUp().run();
         long beganNanos = host.scheduler().nanoTime();
         try (CancellationToken watch = queries.watch()) {
             try {
@@ -279,6 +280,7 @@ final class SqlSession implements Session {
     private Result started(List<Token> tokens, Duration spent, Function<CancellationToken, Result> query) {
         transaction.requireNotFailed();
         memory.requireRoom();
+        host.caller().catchUp().run();
         CancellationToken watch = queries.watch(spent);
         list(tokens, watch);
         try {

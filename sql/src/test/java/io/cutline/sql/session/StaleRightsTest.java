@@ -1,0 +1,51 @@
+package io.cutline.sql.session;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.core.access.Audit;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Rights;
+import io.cutline.sql.Accounts;
+import io.cutline.sql.Result;
+import io.cutline.sql.Session;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A node that is out of touch hears of a revocation only if it asks. */
+class StaleRightsTest {
+    private Rights acknowledged = Rights.ALL;
+    private volatile Rights known = Rights.ALL;
+    private final FakeNode node = new FakeNode();
+    private final Session session = node.service()
+            .with(Accounts.NONE, node::changeViews)
+            .open(
+                    Map.of(),
+                    new Caller("ann", () -> known, () -> true, Map::of, () -> known = acknowledged, Audit.NONE));
+
+    private Result run(String statement) {
+        return session.execute(session.prepare(statement, List.of()), List.of());
+    }
+
+    @Test
+    void aCommitAsksFirst() {
+        run("BEGIN").close();
+        run("CREATE VIEW v AS SELECT 1").close();
+        acknowledged = Rights.NONE;
+        assertThatThrownBy(() -> run("COMMIT")).hasMessageContaining("lacks the admin right");
+    }
+
+    @Test
+    void theNextRowsAskFirst() {
+        try (Result rows = run(OneSession.QUERY)) {
+            acknowledged = Rights.NONE;
+            assertThatThrownBy(rows::next).hasMessageContaining("lacks the read right");
+        }
+    }
+
+    @Test
+    void aStatementAsksFirst() {
+        acknowledged = Rights.NONE;
+        assertThatThrownBy(() -> run(OneSession.QUERY)).hasMessageContaining("does not exist");
+    }
+}
