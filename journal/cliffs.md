@@ -73,4 +73,3 @@ have each new shape. A throwaway generator also aimed 4,158 statements at them, 
 - Five more of the 47 take over three times PostgreSQL's time and over 5 ms: 7 to 50 ms. Some read every row up to the bound, where a B-tree reads one.
 - Buckets need one inequality, on a number or a time, and at most 20,000 rows on the build side. Beyond that half of all pairs are tried.
   Ranges of text are indexed by their first eight characters only, and do not filter the scan.
-- An `OR` join still tries every pair if a side cannot be read twice with the same result, such as one with a `LIMIT`, or is itself such a join.

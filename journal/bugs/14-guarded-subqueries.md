@@ -95,4 +95,4 @@ About 2,000 more random statements on three nodes, most with spilling and divide
 **Attacked.** Someone else compared 380 random statements with PostgreSQL on one node, aimed at inner keys behind inequalities, over joins, unions, groups and limits. None gave a wrong row. 46 failed on a cast, a division or an overflow where
 PostgreSQL answers. They were not sorted, and some had the key ahead of its guard.
 
-**Slow, and not traced.** `sum((SELECT count(*) FROM big u, big m WHERE u.id = t.id - 1 AND m.id = t.id + 1)) FILTER (WHERE t.n > 3)` takes over 8 s on 30,000 rows, as it did on bcb5404. PostgreSQL takes 0.1 s.
+**Slow, until [K41](k41-joins-try-every-pair.md).** `sum((SELECT count(*) FROM big u, big m WHERE u.id = t.id - 1 AND m.id = t.id + 1)) FILTER (WHERE t.n > 3)` takes over 8 s on 30,000 rows, as it did on bcb5404. PostgreSQL takes 0.1 s.

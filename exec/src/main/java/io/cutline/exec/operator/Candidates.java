@@ -2,17 +2,22 @@ package io.cutline.exec.operator;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Batch;
+import io.cutline.plan.physical.Equality;
 import io.cutline.plan.physical.Inequality;
 import io.cutline.plan.physical.Step;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The rows of a table that each row of a join's input may match. At first those are all that have its key. If that turns out to
- * be many, and the residual has inequalities, a {@link RangeIndex} narrows them down. For one thread.
+ * be many, and the residual has inequalities or alternatives, a {@link PairIndex} narrows them down. For one thread.
  */
 final class Candidates {
     /** Indexing a row, or looking one up, costs about as much as trying this many pairs. */
     private static final int PAIRS_PER_ROW = 4;
+
+    /** With fewer rows in the table, it is cheaper to try every pair than to look up alternatives. */
+    private static final int LEAST_ROWS_FOR_ALTERNATIVES = 64;
 
     private final InMemoryTable table;
     private final Context context;
@@ -20,16 +25,24 @@ final class Candidates {
     /** Empty once an index is out of the question. */
     private List<Inequality> inequalities;
 
+    /** Likewise. */
+    private List<Equality> alternatives;
+
     /** How many more pairs may be tried before an index would have paid. */
     private long credit;
 
-    private RangeIndex index;
+    private PairIndex index;
     private int[] firstOfKey;
 
     Candidates(Step.Probe step, InMemoryTable table, Context context) {
         this.table = table;
         this.context = context.part();
         inequalities = table instanceof JoinTable ? Inequality.of(step, table.width()) : List.of();
+        alternatives = step.keys().isEmpty()
+                        && table instanceof JoinTable all
+                        && all.rows().rows() >= LEAST_ROWS_FOR_ALTERNATIVES
+                ? Equality.alternativesOf(step, table.width())
+                : List.of();
         credit = table instanceof JoinTable chained
                 ? (long) PAIRS_PER_ROW * chained.rows().rows()
                 : 0;
@@ -38,14 +51,12 @@ final class Candidates {
     /** @param firstMatches for each of the input's rows, the table's first with its key, or -1 */
     void lookFor(Batch input, int[] firstMatches) {
         firstOfKey = firstMatches;
-        if (inequalities.isEmpty() || (index == null && hasFewPairs())) {
+        if ((inequalities.isEmpty() && alternatives.isEmpty()) || (index == null && hasFewPairs())) {
             return;
         }
         try {
-            if (index == null
-                    && table instanceof JoinTable chained
-                    && context.memory().tryKeep(RangeIndex.sizeInBytes(chained))) {
-                index = new RangeIndex(chained, inequalities, context);
+            if (index == null) {
+                index = newIndex((JoinTable) table).orElse(null);
             }
             if (index != null) {
                 index.lookFor(input);
@@ -54,9 +65,24 @@ final class Candidates {
             if (!e.code().isAboutValues()) {
                 throw e;
             }
-            // A bound overflows. The join fails only if it comes to need that one.
+            // A value cannot be computed. The join fails only if it comes to need that one.
             close();
         }
+    }
+
+    private Optional<PairIndex> newIndex(JoinTable chained) {
+        if (!alternatives.isEmpty()) {
+            Context own = context.part();
+            Optional<PairIndex> made = EqualityIndex.of(chained.rows(), alternatives, own);
+            if (made.isPresent()) {
+                return made;
+            }
+            own.memory().close();
+            alternatives = List.of();
+        }
+        return !inequalities.isEmpty() && context.memory().tryKeep(RangeIndex.sizeInBytes(chained))
+                ? Optional.of(new RangeIndex(chained, inequalities, context))
+                : Optional.empty();
     }
 
     private boolean hasFewPairs() {
@@ -88,6 +114,7 @@ final class Candidates {
 
     void close() {
         inequalities = List.of();
+        alternatives = List.of();
         index = null;
         context.memory().close();
     }

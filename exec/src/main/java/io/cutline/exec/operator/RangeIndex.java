@@ -17,7 +17,7 @@ import java.util.function.Function;
  * that pass it are a prefix. A tree of the second's greatest values then leads from each row that passes both to the next, as in
  * an interval tree. Values are {@linkplain AbbreviatedKeys abbreviated}, so the join must still test each pair. For one thread.
  */
-final class RangeIndex {
+final class RangeIndex implements PairIndex {
     private static final int BYTES_PER_ROW = 96;
 
     /** In the tree: there is no row here, or none that need be found. */
@@ -127,13 +127,13 @@ final class RangeIndex {
         }
     }
 
-    /** Takes the batch whose rows {@link #first} and {@link #next} are asked about. */
-    void lookFor(Batch batch) {
+    @Override
+    public void lookFor(Batch batch) {
         input = limits(batch, Inequality::input, Long.MAX_VALUE);
     }
 
-    /** A row of the table that the input's row may match, or -1. It is given the first of those with its key. */
-    int first(int inputRow, int firstOfKey) {
+    @Override
+    public int first(int inputRow, int firstOfKey) {
         int low = starts[firstOfKey];
         for (int high = ends[firstOfKey]; low < high; ) {
             int middle = (low + high) >>> 1;
@@ -146,8 +146,8 @@ final class RangeIndex {
         return before(low, starts[firstOfKey], input.second[inputRow]);
     }
 
-    /** The one after {@code tableRow}, or -1. */
-    int next(int inputRow, int firstOfKey, int tableRow) {
+    @Override
+    public int next(int inputRow, int firstOfKey, int tableRow) {
         return before(positions[tableRow], starts[firstOfKey], input.second[inputRow]);
     }
 
@@ -169,8 +169,8 @@ final class RangeIndex {
         return node - leaves >= start ? rows[node - leaves] : -1;
     }
 
-    /** The row is never found again. */
-    void remove(int tableRow) {
+    @Override
+    public void remove(int tableRow) {
         int node = leaves + positions[tableRow];
         tree[node] = ABSENT;
         for (node /= 2; node > 0; node /= 2) {

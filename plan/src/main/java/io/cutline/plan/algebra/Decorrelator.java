@@ -102,7 +102,10 @@ final class Decorrelator {
             return Optional.empty();
         }
         return switch (node) {
-            case Node.Filter filter -> lift(filter.input()).map(input -> liftFilter(input, filter.condition()));
+            case Node.Filter filter ->
+                lift(filter.input())
+                        .map(input -> liftFilter(input, filter.condition()))
+                        .filter(opened -> !isTiedOnlyByOuterRow(opened));
             case Node.Project project -> liftProject(project);
             case Node.Join join -> liftJoin(join);
             case Node.Aggregate(Node input, List<Ref> groupBy, List<AggregateCall> calls, List<Ref> results)
@@ -115,6 +118,20 @@ final class Decorrelator {
                         : lift(sort.input());
             default -> Optional.empty();
         };
+    }
+
+    /** Whether two of its tables each equal the outer row in some way, and have no equality between them. Lifted, they would be a product. */
+    private boolean isTiedOnlyByOuterRow(Opened opened) {
+        Links links = Links.among(List.of(opened.rows()), workspace);
+        links.tables()
+                .removeIf(table ->
+                        table instanceof Node.Aggregate total && total.groupBy().isEmpty());
+        List<BitSet> tied = opened.conditions().stream()
+                .filter(condition -> Terms.isEquality(condition) && readsOuter(condition))
+                .map(equality -> links.linkedTo(Terms.variables(List.of(equality))))
+                .filter(columns -> !columns.isEmpty())
+                .toList();
+        return tied.stream().anyMatch(columns -> !columns.intersects(tied.getFirst()));
     }
 
     private Opened liftFilter(Opened input, Expr condition) {

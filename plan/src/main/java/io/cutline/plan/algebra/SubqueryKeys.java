@@ -2,7 +2,6 @@ package io.cutline.plan.algebra;
 
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
-import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
@@ -14,19 +13,19 @@ import java.util.List;
  */
 final class SubqueryKeys {
     private final Workspace workspace;
-    private final List<Node> tables = new ArrayList<>();
 
-    /** The conditions on the product that have no subquery. */
-    private final List<Expr> plain = new ArrayList<>();
+    /** By the conditions on the product that have no subquery. */
+    private final Links links;
 
-    private final Links links = new Links(tables, plain);
     private final IdentityHashMap<Node, Unnester> extended = new IdentityHashMap<>();
     private final Expr condition;
 
     /** @param sides those whose product the condition is about */
     SubqueryKeys(Workspace workspace, List<Node> sides, Expr condition) {
         this.workspace = workspace;
-        this.condition = workspace.hasSubquery(condition) ? withKeys(sides, Exprs.conjuncts(condition)) : condition;
+        boolean nested = workspace.hasSubquery(condition);
+        this.links = Links.among(nested ? sides : List.of(), workspace);
+        this.condition = nested ? withKeys(Exprs.conjuncts(condition)) : condition;
     }
 
     /** The same condition, over the {@link #rows} of the sides. */
@@ -39,35 +38,18 @@ final class SubqueryKeys {
         if (extended.containsKey(side)) {
             return extended.get(side).node();
         }
-        return extended.isEmpty() || !isProduct(side) ? side : side.withInputs(this::rows);
+        return extended.isEmpty() || !Links.isProduct(side, workspace) ? side : side.withInputs(this::rows);
     }
 
-    private boolean isProduct(Node node) {
-        return node instanceof Node.Filter
-                || (node instanceof Node.Join join
-                        && join.kind() == Kind.INNER
-                        && workspace.lateralOrder(join).isEmpty());
-    }
-
-    private void collect(Node node) {
-        if (isProduct(node)) {
-            node.inputs().forEach(this::collect);
-            node.expressions().forEach(each -> plain.addAll(Exprs.conjuncts(each)));
-        } else {
-            tables.add(node);
-        }
-    }
-
-    private Expr withKeys(List<Node> sides, List<Expr> conjuncts) {
-        sides.forEach(this::collect);
-        plain.addAll(Lists.filter(conjuncts, conjunct -> !workspace.hasSubquery(conjunct)));
+    private Expr withKeys(List<Expr> conjuncts) {
+        links.conditions().addAll(Lists.filter(conjuncts, conjunct -> !workspace.hasSubquery(conjunct)));
         List<Expr> result = new ArrayList<>();
         boolean first = true;
         for (Expr conjunct : conjuncts) {
             boolean nested = workspace.hasSubquery(conjunct);
             result.add(
                     nested
-                                    && tables.size() > 1
+                                    && links.tables().size() > 1
                                     && (Terms.isEquality(conjunct) || Terms.isInequality(conjunct))
                                     && conjunct instanceof Expr.Call test
                             ? Exprs.call(
@@ -99,7 +81,7 @@ final class SubqueryKeys {
         if (columns.intersects(theirs) || (links.linkedTo(read).intersects(theirs) && !onlyLooksUp(operand))) {
             return operand;
         }
-        List<Expr> guards = Lists.filter(plain, each -> Terms.reads(each, columns));
+        List<Expr> guards = Lists.filter(links.conditions(), each -> Terms.reads(each, columns));
         List<Expr> local = Lists.filter(
                 guards,
                 each -> !Exprs.canFail(each)

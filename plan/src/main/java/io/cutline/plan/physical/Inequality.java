@@ -5,7 +5,6 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.plan.algebra.Terms;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -19,31 +18,21 @@ import java.util.List;
 public record Inequality(Expr table, Expr input, boolean tableIsLower) {
     /** Only those whose sides may be computed for rows that join nothing. */
     public static List<Inequality> of(Step.Probe probe, int tableWidth) {
-        int tableStart = probe.tableIsLeft() ? 0 : probe.types().size();
-        int inputStart = probe.tableIsLeft() ? tableWidth : 0;
+        ProbeSides sides = new ProbeSides(probe, tableWidth);
         List<Inequality> found = new ArrayList<>();
         for (Expr conjunct : Exprs.conjuncts(probe.residual())) {
             if (Terms.isInequality(conjunct) && conjunct instanceof Expr.Call call && !Terms.isFragile(call)) {
                 for (int side = 0; side < 2; side++) {
-                    if (readsOnly(call.arg(side), tableStart, tableWidth)
-                            && readsOnly(
-                                    call.arg(1 - side),
-                                    inputStart,
-                                    probe.types().size())) {
+                    if (sides.isOfTable(call.arg(side)) && sides.isOfInput(call.arg(1 - side))) {
                         found.add(new Inequality(
-                                Exprs.remap(call.arg(side), column -> column - tableStart),
-                                Exprs.remap(call.arg(1 - side), column -> column - inputStart),
+                                sides.overTable(call.arg(side)),
+                                sides.overInput(call.arg(1 - side)),
                                 (side == 0) == (call.op() == Op.LT || call.op() == Op.LE)));
                     }
                 }
             }
         }
         return found;
-    }
-
-    private static boolean readsOnly(Expr value, int start, int width) {
-        BitSet read = Exprs.columns(value);
-        return read.nextSetBit(0) >= start && read.length() <= start + width;
     }
 
     /** Whether the two bound one value from both sides, as BETWEEN does. */

@@ -1,0 +1,18 @@
+# Some joins tried every pair of rows (K41)
+
+**Found by** the developers, by reading, and then staged on 100,000 rows (`repro/k41_joins_try_every_pair.py`).
+
+| how it showed | cause | fix | seconds now |
+| --- | --- | --- | ---: |
+| `OR` beside a `LIMIT`, or above another such join | It is split into hash joins only if its sides can be copied. | `EqualityIndex` | 0.4 |
+| `= ANY (array)` where the array's side is kept | That side cannot be given a row for each element. | the same | 0.4 |
+| `IS NOT FALSE` of an equality, as in `NOT IN` among over 60 subqueries | It is no key. | the same, for one column | |
+| A subquery of two tables that each equal the outer row | With those equalities lifted out, the two were a product. | Its outer values are joined in first. | 0.2 |
+| An inequality with a large build side | No bug: `RangeIndex` serves it. | | 0.2 |
+
+**Options.** To share the uncopyable side would mend only `OR`. To number and multiply the kept side needs a sort on one node, which is worse than every pair if the other side is small.
+So the join's operator, which already indexes inequalities once it meets many pairs, now also makes a hash table for each alternative. Plans and messages are as before.
+
+**Tests.** `ManyPairsTest`. 260 random joins and subqueries, with NULLs, arrays and five types, gave PostgreSQL's rows.
+
+**Left.** A subquery that reads both sides of a join, which is as slow in PostgreSQL, and a spilled join without keys, or beyond 32 times the memory. Neither was staged again.
