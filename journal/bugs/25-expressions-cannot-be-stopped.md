@@ -24,7 +24,8 @@ and on four cores it says `BUG` on f5f98ea (1.2 to 1.3 cores a node, where 0.5 a
 **Cost.** A look-up of the scoped value for each call of a function on a row, and for each value wider than 256 characters or digits. On 300,000 rows and a busy machine, in one run each and once warm, a query took these CPU-ms before and after:
 a function of text 22.9 and 22.6, a `LIKE` 12.0 and 12.6, a join 7.8 and 9.0. The rounds of one build differed by more than that.
 
-**Left.** One operation of the JDK on numerics of 130,000 digits is not divided: on very busy cores a `power` ran 0.6 s past its timeout, and the reading of one such literal nearly 2 s.
+**Numerics of 130,000 digits (K40).** Of 19 operations that were timed on busy cores, two ran for a second or more with no checkpoint: a whole power (2.7 s), and the JDK's quadratic reading of digits (1.0 s).
+A power now spends between its squarings (`StoppingTest`), and digits are read by Jackson's parser (0.04 s, with no test of its speed). One multiplication or division is still not divided, and statements with one took under 0.2 s.
 
 **Attacked.** Someone who had not written the fix ran twelve queries (`match` on memtables, numeric joins, long keywords, patterns) from ten connections on two nodes with one core each, beside writes, with
 timeouts from 2 ms and views on. Nothing deadlocked, and the 517 answers that came were right, as were all twelve afterwards. In two earlier runs with heavier constants, two of the queries ran into the limit of 60 s;

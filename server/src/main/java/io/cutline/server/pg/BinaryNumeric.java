@@ -1,8 +1,8 @@
 package io.cutline.server.pg;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import io.cutline.core.ErrorCode;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 
@@ -54,7 +54,9 @@ final class BinaryNumeric {
             require(digit >= 0 && digit < 10_000);
             decimal.append(Integer.toString(10_000 + digit), 1, 5);
         }
-        return new BigDecimal(new BigInteger(decimal.toString()), 4 * (count - weight - 1))
+        return new BigDecimal(
+                        NumberInput.parseBigInteger(decimal.toString(), /* useFastParser= */ true),
+                        4 * (count - weight - 1))
                 .setScale(scale, RoundingMode.DOWN);
     }
 

@@ -73,9 +73,25 @@ public final class NumericPowers {
         if (magnitude > MAX_POWER_DIGITS) {
             throw Numerics.overflow();
         }
-        BigDecimal result =
-                magnitude < -scale - 2 ? BigDecimal.ZERO : base.pow(exponent, digits((int) magnitude, scale));
-        return result.setScale(scale, RoundingMode.HALF_UP);
+        if (magnitude < -scale - 2) {
+            return BigDecimal.ZERO.setScale(scale);
+        }
+        MathContext digits = digits((int) magnitude, scale);
+        MathContext working = new MathContext(digits.getPrecision() + GUARD_DIGITS);
+        BigDecimal power = bySquaring(base, Math.abs(exponent), working);
+        BigDecimal result = exponent < 0 ? BigDecimal.ONE.divide(power, working) : power;
+        return result.round(digits).setScale(scale, RoundingMode.HALF_UP);
+    }
+
+    /** Unlike {@link BigDecimal#pow}, it can be stopped between its steps. */
+    private static BigDecimal bySquaring(BigDecimal base, int exponent, MathContext digits) {
+        if (exponent == 0) {
+            return BigDecimal.ONE;
+        }
+        BigDecimal root = bySquaring(base, exponent / 2, digits);
+        Effort.spend(root.precision());
+        BigDecimal square = root.multiply(root, digits);
+        return exponent % 2 == 0 ? square : square.multiply(base, digits);
     }
 
     /** The exponent is asked for only once its estimate has shown how many digits of it are needed. */

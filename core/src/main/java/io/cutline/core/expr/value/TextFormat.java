@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Interval;
@@ -155,7 +156,7 @@ public final class TextFormat {
             throw Numerics.overflow();
         }
         try {
-            return Numerics.of(new BigDecimal(text));
+            return Numerics.of(NumberInput.parseBigDecimal(text, /* useFastParser= */ true));
         } catch (NumberFormatException _) {
             throw Numerics.overflow();
         }

@@ -58,6 +58,7 @@ class StoppingTest {
                 inOneValue(Op.ARRAY_TO_STRING, Type.TEXT, MANY_NUMBERS, text(",")),
                 inOneValue(Op.TO_CHAR, Type.TEXT, new Expr.Literal(Type.TIMESTAMP, 0L), text("x".repeat(20_000))),
                 inOneValue(Op.LN, Type.NUMERIC, numeric("3e-1000")),
+                inOneValue(Op.POWER, Type.NUMERIC, numeric("1.0001"), numeric("400000000")),
                 inOneValue(Op.EXP, Type.NUMERIC, numeric("5000")),
                 Named.of("folding", () -> Folding.foldRoot(power)),
                 Named.of("many terms", () -> alternatives.evaluate(MANY_ROWS)),
