@@ -64,6 +64,12 @@ record SearchMeanings(String name, String mappings, List<String> values, List<St
                         .asking("{'prefix': {'f': {'value': 'ärg', 'case_insensitive': true}}}")
                         .asking("{'wildcard': {'f': {'value': 'ä*', 'case_insensitive': true}}}"),
                 ordered(),
+                of("flags", "'boolean', 'meta': {'array': 'true'}", "[true] [true,false] [false]")
+                        .searching("{'_source': false, 'sort': ['f', '_id']}")
+                        .searching("{'_source': false, 'sort': [{'f': 'desc'}, {'_id': 'desc'}]}"),
+                of("days", "'date'", DATES + " '1969-12-31T23:59:59.999Z' '2024-02-15T23:59:59.999Z' '2024-02-16'")
+                        .asking(
+                                "{'terms': {'f': ['2024-01-01', '2024-02-15', '1969-12-31', '2024-03-01T02', '2024-06-30T23']}}"),
                 halfHours("calendar_interval", "1h"),
                 halfHours("fixed_interval", "1h"),
                 halfHours("fixed_interval", "20m"),

@@ -9,6 +9,7 @@ import io.cutline.tools.client.RestClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -360,6 +361,34 @@ class SearchTest {
         assertThat(rest.post("/twin-0/_msearch", lines).require().get("responses"))
                 .extracting(answer -> answer.get("status").asText())
                 .containsExactly(status, "200");
+    }
+
+    @Test
+    void asManyDaysAsAnyOtherTermsAreServed() {
+        rest.put("/many-days", json("{'mappings': {'properties': {'at': {'type': 'date'}}}}"))
+                .require();
+        rest.put("/many-days/_doc/1?refresh=true", json("{'at': '2024-03-01T12:00:00Z'}"))
+                .require();
+        String days = IntStream.range(0, 40_000)
+                .mapToObj(day -> "'" + LocalDate.ofEpochDay(day) + "'")
+                .toList()
+                .toString();
+
+        assertThat(rest.post("/many-days/_count", json("{'query': {'terms': {'at': " + days + "}}}"))
+                        .require()
+                        .get("count")
+                        .asInt())
+                .isOne();
+    }
+
+    @Test
+    void aDocumentsOwnFilterOverrulesThatOfItsMget() {
+        rest.put("/got-in-part", "{}").require();
+        rest.put("/got-in-part/_doc/1", json("{'a': 1, 'b': 2}")).require();
+        String docs = json("{'docs': [{'_id': '1', '_source': ['a']}, {'_id': '1'}]}");
+
+        assertThat(rest.post("/got-in-part/_mget?_source=false", docs).require().findValues("_source"))
+                .hasToString(json("[{'a':1}]"));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.cutline.cluster.admin;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -26,7 +27,14 @@ record HeldMappings(Set<Mapping> mappings) {
 
     /** The fields that a writer has found, with the groups' own wherever they have that name already. */
     List<Mapping.Field> inPlaceOf(List<Mapping.Field> found) {
-        Set<String> wanted = pathsOf(found);
+        Set<String> wanted = new HashSet<>(pathsOf(found));
+        // Another writer may just have brought x where this one has x.y. Then only its documents fail, and not its
+        // whole bulk.
+        mappings.stream()
+                .flatMap(mapping -> mapping.fields().stream())
+                .distinct()
+                .filter(field -> found.stream().anyMatch(field::clashesWith))
+                .forEach(field -> wanted.add(field.path()));
         List<Mapping.Field> held = mappings.stream()
                 .flatMap(mapping -> mapping.fields().stream())
                 .filter(field -> wanted.contains(field.path()))

@@ -2,6 +2,7 @@ package io.cutline.server.search;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Interval;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Words;
 import io.cutline.plan.algebra.Lists;
@@ -9,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,18 +102,41 @@ final class Comparisons {
     private static Sql isInAnyPeriod(Field field, List<String> terms, Dates dates) {
         long finestMicros = field.mapped().type() == FieldType.DATE ? 1000 : 1;
         List<Long> instants = new ArrayList<>();
-        List<Sql> periods = new ArrayList<>();
+        Map<Grid, List<Long>> starts = new LinkedHashMap<>();
         for (String term : terms) {
             long first = dates.micros(term, false);
             long last = dates.micros(term, true);
             if (last - first < finestMicros) {
                 instants.add(first - Math.floorMod(first, finestMicros));
             } else {
-                periods.add(field.anyValue(value -> Sql.of(
-                        "? BETWEEN ? AND ?", value, Sql.value(field.type(), first), Sql.value(field.type(), last))));
+                long length = last - first + 1;
+                starts.computeIfAbsent(new Grid(length, Math.floorMod(first, length)), _ -> new ArrayList<>())
+                        .add(first);
             }
         }
+        List<Sql> periods = new ArrayList<>();
+        starts.forEach((grid, its) -> periods.add(field.anyValue(value -> grid.isInAnyOf(its, value))));
         return Sql.any(Lists.concat(periods, List.of(isAmong(field, instants))));
+    }
+
+    /** Periods of one length that follow one another, as days do. Any number of them take one condition. */
+    private record Grid(long lengthMicros, long originMicros) {
+        Sql isInAnyOf(List<Long> starts, Sql value) {
+            Sql between = Sql.of(
+                    "? BETWEEN ? AND ?",
+                    value,
+                    Sql.value(Type.TIMESTAMPTZ, Collections.min(starts)),
+                    Sql.value(Type.TIMESTAMPTZ, Collections.max(starts) + lengthMicros - 1));
+            return starts.size() == 1
+                    ? between
+                    : Sql.of(
+                            "(? AND date_bin(?, ?, ?) = ANY (?))",
+                            between,
+                            Sql.value(Type.INTERVAL, new Interval(0, 0, lengthMicros)),
+                            value,
+                            Sql.value(Type.TIMESTAMPTZ, originMicros),
+                            Sql.array(Type.TIMESTAMPTZ, starts));
+        }
     }
 
     static Sql equalsInAnyCase(Field field, String text) {

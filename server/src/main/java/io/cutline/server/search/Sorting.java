@@ -122,15 +122,17 @@ final class Sorting {
                 .flatMap(_ -> scope.field(key.name()))
                 .map(field -> !field.isArray()
                         ? field.sql()
-                        : Sql.of(
-                                key.byLargest()
-                                        ? "(SELECT max(e.v) FROM unnest(?) e(v))"
-                                        : "(SELECT min(e.v) FROM unnest(?) e(v))",
-                                field.sql()))
+                        : Sql.of("(SELECT ?(e.v) FROM unnest(?) e(v))", extremeOf(field, key.byLargest()), field.sql()))
                 .orElseGet(() -> Sql.value(key.field().map(Field::type).orElse(Type.BIGINT), null));
         return key.nullsFirst() || key.missing().equals("_last") || key.field().isEmpty()
                 ? value
                 : Sql.of("coalesce(?, ?)", value, read(key, key.missing()));
+    }
+
+    private static Sql extremeOf(Field field, boolean largest) {
+        return field.kind() == Field.Kind.BOOLEAN
+                ? Sql.of(largest ? "bool_or" : "bool_and")
+                : Sql.of(largest ? "max" : "min");
     }
 
     /** An ORDER BY of the {@link #columns}. Within one index the place is a constant, which would keep the shards from sorting. */

@@ -15,6 +15,7 @@ import io.cutline.server.http.Request;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -36,13 +37,18 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
 
     /** What the query string says, or else what a body has for {@code _source}. */
     public static SourceFilter of(Request request, JsonNode inBody) {
-        return forEachBody(request).apply(inBody);
+        return inQueryString(request).orElseGet(() -> of(inBody));
     }
 
-    /** Likewise for a request with many bodies, which share one filter if the query string gives it. */
+    /** For the documents of an {@code _mget}. Those that say nothing of their own share the query string's filter. */
     public static Function<JsonNode, SourceFilter> forEachBody(Request request) {
+        Optional<SourceFilter> shared = inQueryString(request);
+        return own -> shared.filter(_ -> own.isMissingNode() || own.isNull()).orElseGet(() -> of(own));
+    }
+
+    private static Optional<SourceFilter> inQueryString(Request request) {
         if (PARAMS.stream().allMatch(name -> request.param(name).isEmpty())) {
-            return SourceFilter::of;
+            return Optional.empty();
         }
         Function<String, List<String>> names = param -> Splitter.on(',')
                 .omitEmptyStrings()
@@ -50,11 +56,10 @@ public record SourceFilter(boolean wanted, List<String> includes, List<String> e
         String source = request.param("_source").orElse("true");
         boolean listsNames =
                 !source.equals("true") && request.param("_source_includes").isEmpty();
-        SourceFilter shared = new SourceFilter(
+        return Optional.of(new SourceFilter(
                 !source.equals("false"),
                 names.apply(listsNames ? "_source" : "_source_includes"),
-                names.apply("_source_excludes"));
-        return _ -> shared;
+                names.apply("_source_excludes")));
     }
 
     private static SourceFilter of(JsonNode source) {

@@ -25,6 +25,9 @@ final class Sql {
     /** A condition is repeated for each index, so a short request can make a long statement. */
     private static final long MAX_SIZE = 4 << 20;
 
+    /** The parameters that a statement can have. */
+    private static final int MAX_VALUES = 65_535;
+
     private static final int SIZE_OF_A_VALUE = 16;
 
     static final long BYTES_PER_CHARACTER = 4;
@@ -132,15 +135,22 @@ final class Sql {
 
     static long checkedSize(long size) {
         if (size > MAX_SIZE) {
-            throw ErrorCode.TOO_COMPLEX.error("the search is too large: use fewer clauses, terms or indices");
+            throw tooLarge();
         }
         return size;
+    }
+
+    private static RuntimeException tooLarge() {
+        return ErrorCode.TOO_COMPLEX.error("the search is too large: use fewer clauses, terms or indices");
     }
 
     Session.Call prepareIn(Session session) {
         StringBuilder text = new StringBuilder();
         List<Expr.Literal> values = new ArrayList<>();
         render(text, values);
+        if (values.size() > MAX_VALUES) {
+            throw tooLarge();
+        }
         return new Session.Call(
                 session.prepareUndescribed(text.toString(), Lists.map(values, Expr.Literal::type)),
                 values.stream().map(Expr.Literal::value).toList());
