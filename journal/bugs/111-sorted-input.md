@@ -31,7 +31,8 @@ That also ends "the first free number" of bug 161. The cost is the second run's 
 
 `array_agg(e), count(DISTINCT e)` over `unnest(ARRAY[3, 1, 2])` of several rows gave 3, 3, 1, 1, 2, 2. Elements were sorted by their place alone where their rows had no
 order, or tied. Their rows now get keys that tell them apart: `_id`, a group's keys, or a number. The cost is that such a statement reads `_id`.
-Rows of a `FULL JOIN`, of `DISTINCT ON`, or of a `WITH` query that a second run holds get no more keys than before.
+Rows of a `FULL JOIN`, and of a `WITH` query that a second run holds, were staged later, interleaved too, and are now numbered as they come. Those of `DISTINCT ON` were right, since its keys tell them apart.
+A function that reads no table makes a plain join, which has no fixed order in either system.
 
 ## What a generator then found
 

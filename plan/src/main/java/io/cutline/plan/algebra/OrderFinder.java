@@ -62,6 +62,16 @@ final class OrderFinder {
             when breaksTies && !groups.groupBy().isEmpty() ->
                 new Ordering(groups, ascending(groups.groupBy()), false, true);
             case Node.Sort sort when breaksTies && sort.partition().isEmpty() -> withoutTies(sort);
+            case Node.Join join when breaksTies && join.kind() == Kind.FULL -> asTheyArrive(join, false);
+            case Node.Held held
+            when breaksTies ->
+                numbered(
+                        held,
+                        WindowCall.Kind.ROW_NUMBER,
+                        held.order(),
+                        workspace.fresh(Type.BIGINT),
+                        held.inOrder(),
+                        true);
             case Node.Scan _, Node.WorkTable _, Node.Given _ -> none(node, false);
             case Node.Held held -> new Ordering(held, held.order(), held.inOrder(), false);
             case Node.Apply apply -> applied(apply);
