@@ -26,8 +26,7 @@ Both plans come from the ordinary `Unnester`: over one empty row, with the outer
 - **Uses must agree** ([bug 9](bugs/09-copies-that-disagree.md)). A `WITH` query that may differ from run to run is *held*: computed when first read, and again only for other outer values. A subquery that holds such rows for its own outer values cannot
   be run for many rows at once. We first meant to find these in the finished tree. But `EXISTS` strips projections and limits, and would have reached below the held node. So the binder wraps them before anything reads them.
 - **No row twice.** A statement whose subqueries can fail holds back 16 MB. To hold back everything would make an endless or enormous answer fail where it works. To subtract the rows already sent is unsound for a `LIMIT` or a sum of doubles.
-- **A real error must come soon.** The second run brings every outer row to the coordinator, which over billions would take hours. So an `IN` or `EXISTS` that cannot fail stays a join and sends its keys, and the run gives up after the work of 5 million rows.
-  The bound is in work and not in time, so that a busy node gives the same outcome.
+- **A real error must come soon.** The second run brings every outer row to the coordinator, which over billions would take hours. So an `IN` or `EXISTS` that cannot fail stays a join and sends its keys. The run used to give up after the work of 5 million rows, which [failed sound statements](bugs/k59-new-field-stops-a-second-run.md).
 
 ## Numbers
 
@@ -58,5 +57,5 @@ We first let only plain comparisons through for doubles, whose equal values can 
 
 ## Left
 
-The outcome is an error, never other rows. Past either bound the first error stands, as it does for a subquery that reads a recursive query's own rows, and if an alias or a view changes between the two runs.
+The outcome is an error, never other rows. Past 16 MB of an answer the first error stands, as it does for a subquery that reads a recursive query's own rows.
 Within one run of a subquery the planner still chooses the order of joins, as it does in any statement. The guards of the first plan stay, since they spare common statements a second run.

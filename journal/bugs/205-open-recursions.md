@@ -1,7 +1,17 @@
-# Some open recursions run until the timeout
+# Some open recursions ran until the timeout
 
-**Found by** a model's independent test of the fixes to SQL and searches. It is in fd08bf64 too. **Open:** no fix was tried.
+**Found by** a model's independent test of the fixes to SQL and searches (`repro/open_recursions_that_never_end.py`). It is in fd08bf64 too.
 
-**How it showed.** Four statements that PostgreSQL answers at once timed out (`repro/open_recursions_that_never_end.py`). They have a `LEFT JOIN`, `EXISTS`, `lag`, or the recursion twice.
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A join under a `LIMIT` | The recursion was the join's table. A table that outgrows its estimate gets a new plan, but nothing watched it during a round. | It is watched, in subqueries too, and so changes sides. A small recursion still sends its keys. |
+| `EXISTS` | Only a `LIMIT` made subqueries over a recursion run a few rows at a time. | So does `EXISTS`. |
+| `lag`, `lead`, `first_value` and `ROWS` frames | A window waited for its whole partition. | One that sorts nothing hands on each row whose values are settled. |
+| The recursion twice | It was run whole, so that its uses agree. | Under a `LIMIT` each use runs its own, if all its parts are repeatable. |
+| A subquery that reads an outer row | As a join it serves all outer rows, and cannot stop. | If the step plainly has no end, it runs for one row at a time. To do so for any recursion would slow those that end. |
 
-**Likely cause.** Each reads its whole input before a `LIMIT` can stop it.
+**Test.** The last cases of `input-order.sql`.
+
+**Cost.** A finite recursion of over some 20,000 rows may be run again under a new plan. Such a window copies its rows about twice more. Neither was timed.
+
+**Left.** A join runs the recursion until it has outgrown the other side, so one whose values soon overflow fails first. A correlated subquery is not stopped if the step has a condition that always holds.

@@ -83,3 +83,16 @@ SELECT array_agg(e), count(DISTINCT e) FROM (SELECT country FROM makers ORDER BY
 SELECT array_agg(e), count(DISTINCT e) FROM (SELECT country FROM makers ORDER BY country LIMIT 4) m, unnest(ARRAY[country, '-']) e
 SELECT array_agg(e), count(DISTINCT e) FROM (SELECT count(*) AS n FROM makers GROUP BY country) m, unnest(ARRAY[0 * n, 7]) e
 SELECT id, ARRAY(SELECT e FROM sales s, unnest(ARRAY[1 + 0 * s.id, 2]) e WHERE s.country = m.country LIMIT 3) FROM makers m
+SELECT array_agg(e), count(DISTINCT e) FROM makers a FULL JOIN makers b ON a.id = b.id + 1, unnest(ARRAY[3, 1, 0 * coalesce(a.id, 0)]) e
+WITH w AS (SELECT id FROM makers LIMIT 3) SELECT array_agg(e), count(DISTINCT e), (SELECT count(*) FROM w), (SELECT bool_and(CASE WHEN (SELECT n < 9) THEN (SELECT max(n * m) FROM (VALUES (2), (3)) b (m)) > 0 END) FROM (VALUES (1), (2000000000)) a (n)) FROM w, unnest(ARRAY[3, 1, 0 * id]) e
+
+-- Recursions without an end.
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r LEFT JOIN generate_series(1, 15) m (id) ON m.id = n WHERE m.id IS NULL LIMIT 1
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT (SELECT n FROM r LEFT JOIN generate_series(1, 15) m (id) ON m.id = n WHERE m.id IS NULL LIMIT 1)
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT EXISTS (SELECT n FROM r WHERE NOT EXISTS (SELECT FROM makers WHERE id = n))
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, lag(n) OVER (), first_value(n) OVER () FROM r LIMIT 3
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, lead(n, 2) OVER (), sum(n) OVER (ROWS BETWEEN 2 PRECEDING AND 3 FOLLOWING) FROM r OFFSET 1020 LIMIT 6
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r WHERE n IN (SELECT n * 2 FROM r LIMIT 5) LIMIT 3
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) (TABLE r LIMIT 2) UNION ALL (TABLE r LIMIT 3)
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT id, (SELECT n FROM r WHERE n > id LIMIT 1), ARRAY(SELECT n FROM r WHERE n > id LIMIT 2) FROM makers WHERE EXISTS (SELECT FROM r WHERE n > id)
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT id, n FROM makers, LATERAL (SELECT n FROM r WHERE n > id LIMIT 2) l

@@ -74,9 +74,8 @@ class RowByRowTest {
                 "SELECT x FROM t, LATERAL (SELECT v / t.n FROM u) d (x)");
     }
 
-    /** With a run for each row, both would meet the limit and report the overflow. */
     @Test
-    void manyRowsTakeFewRuns(Twins twins) {
+    void onlyARealErrorIsFoundAmongManyRows(Twins twins) {
         String sum = "SELECT sum((SELECT min(m + i %s (119999 - i)) FROM (VALUES (1), (2)) b (m)))"
                 + " FROM generate_series(0, 119999) i WHERE " + TRUE_AT_SECOND_RUN;
 
@@ -85,11 +84,11 @@ class RowByRowTest {
     }
 
     @Test
-    void pastItsLimitTheFirstErrorStands(Twins twins) {
+    void aSecondRunTakesAnyNumberOfRows(Twins twins) {
         String sql = "SELECT count(*) FROM (SELECT generate_series(1, 6000000) % 2) g (i) WHERE (SELECT i > 0) AND "
                 + TRUE_AT_SECOND_RUN;
 
-        assertThat(twins.overHttp(Query.of(sql))).contains("integer out of range", "than 5000000 rows");
+        assertThat(twins.overHttp(Query.of(sql))).contains("[[3000000]]");
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.cutline.exec.operator.ConciseTable;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.HashBuilder;
 import io.cutline.exec.operator.NewRows;
-import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.logical.Plan;
@@ -17,6 +16,7 @@ import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.Replanner;
 import io.cutline.plan.physical.Step;
 import io.cutline.plan.physical.TopNPushdown;
 import java.util.HashMap;
@@ -25,7 +25,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -67,11 +69,41 @@ final class PipelineRunner {
         return this;
     }
 
-    /** Runs a plan that gives one row. */
-    Batch onlyRow() {
-        RowCollector rows = new RowCollector(context.memory());
-        run(physicalPlan.answer(), rows);
-        return rows.batches().getFirst();
+    /** Runs a plan that is part of a larger query. It is planned again only if a recursion, which may be endless, outgrows its table. */
+    static void runPart(Replanner planner, Function<PhysicalPlan, PipelineRunner> runners, Sink out) {
+        boolean[] answering = {false};
+        Sink watched = rows -> {
+            answering[0] = true;
+            return out.accept(rows);
+        };
+        if (planner.current().tables().stream().noneMatch(PipelineRunner::isOfRecursion)) {
+            runners.apply(planner.current()).run(planner.current().answer(), out);
+            return;
+        }
+        for (PipelineRunner runner = runners.apply(planner.current()); ; ) {
+            runner.reportTo((table, rows, complete) -> {
+                if (!answering[0] && !complete && planner.observe(table, rows, false)) {
+                    throw new PlanChanged();
+                }
+            });
+            try {
+                runner.run(planner.current().answer(), watched);
+                break;
+            } catch (PlanChanged e) {
+                if (runner.physicalPlan.equals(planner.current())) {
+                    // It is the plan around this one that has changed.
+                    throw e;
+                }
+                PipelineRunner last = runner;
+                runner = runners.apply(planner.current());
+                runner.adopt(last);
+            }
+        }
+        out.finish();
+    }
+
+    private static boolean isOfRecursion(PhysicalPlan.Table table) {
+        return table.pipeline().source() instanceof Pipeline.Recursion;
     }
 
     void reportTo(Observer other) {
@@ -353,17 +385,21 @@ final class PipelineRunner {
     /** Each round's rows go on at once, so a LIMIT can end a recursion that has no end of its own. */
     private void recurse(Pipeline.Recursion recursion, Branch out) {
         PhysicalPlan.Table seed = physicalPlan.tables().get(recursion.table());
-        try (NewRows unseen = new NewRows(seed.types(), context)) {
-            HashBuilder last = null;
+        Set<Integer> earlier = Set.copyOf(filled.keySet());
+        Sink onwards = observed(out);
+        HashBuilder last = null;
+        try (Memory memory = context.memory().part();
+                NewRows unseen = new NewRows(seed.types(), context)) {
+            Context rounds = new Context(memory, context.checkpoint(), context.tables(), context.spill());
             boolean[] anyRows = {true};
             while (anyRows[0] && out.wanted()) {
                 context.checkpoint().run();
                 anyRows[0] = false;
-                HashBuilder round = new HashBuilder(seed.types(), List.of(), context);
+                HashBuilder round = new HashBuilder(seed.types(), List.of(), rounds);
                 Sink both = given -> {
                     Batch rows = recursion.distinct() ? unseen.of(given) : given;
                     anyRows[0] |= rows.rows() > 0;
-                    return rows.rows() == 0 || (round.accept(rows) && out.accept(rows));
+                    return rows.rows() == 0 || (round.accept(rows) && onwards.accept(rows));
                 };
                 int reports = scans.reports().size();
                 if (last == null) {
@@ -377,7 +413,27 @@ final class PipelineRunner {
                 last = round;
             }
             last.close();
+        } catch (RuntimeException e) {
+            // They may hold for one round only, so no other plan may take them over.
+            List.copyOf(filled.keySet()).stream()
+                    .filter(table -> !earlier.contains(table))
+                    .forEach(table -> filled.remove(table).close());
+            throw e;
         }
+    }
+
+    /** The table that a recursion fills is watched during its rounds too. So an endless one becomes the other side of its join. */
+    private Sink observed(Sink out) {
+        Observer outside = observer;
+        return rows -> {
+            Observer inside = observer;
+            observer = outside;
+            try {
+                return out.accept(rows);
+            } finally {
+                observer = inside;
+            }
+        };
     }
 
     private BuildSide table(int number) {

@@ -182,15 +182,6 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         return attempt.analysis.get();
     }
 
-    /** Ends the run of a plan that another has replaced. */
-    private static final class PlanChanged extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        PlanChanged() {
-            super(null, null, false, false);
-        }
-    }
-
     private final class Attempt {
         private final Memory memory = coordinator.accounts().get();
         private final Spill spill =
@@ -221,8 +212,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
             if (!coordinator.tries().mayTry(query.plan(), this)) {
                 scans.doWithoutNumbers();
             }
-            Subqueries subqueries = new Subqueries(
-                    query, query.plan(), scans, each -> runnerFor(each).onlyRow());
+            Subqueries subqueries = new Subqueries(query, query.plan(), scans, memory, this::runnerFor);
             PipelineRunner last = null;
             for (PhysicalPlan next = planner.apply(subqueries); ; ) {
                 PipelineRunner runner = runnerFor(next);

@@ -1,6 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.Memory;
@@ -21,14 +20,6 @@ import java.util.function.Function;
 
 /** Runs the subqueries of a query that takes them row by row. Each run is planned afresh, with its outer values as constants. */
 final class Routines {
-    /**
-     * Every outer row comes to this node. Most statements that get here have a real error, and over billions of rows would take
-     * hours to meet it again.
-     */
-    private static final long MOST_OUTER_ROWS = 5_000_000;
-
-    /** A run takes about as long as so many rows. */
-    private static final int ROWS_PER_RUN = 50;
 
     private record Held(List<Object> values, HashBuilder rows) {}
 
@@ -37,7 +28,6 @@ final class Routines {
     private final JoinTasks tasks;
     private final Context context;
     private final Map<Integer, Held> held = new HashMap<>();
-    private long outerRows;
     private volatile Execution.Stats stats = Execution.Stats.NONE;
 
     Routines(Engine.Query query, Scans scans, JoinTasks tasks, Context context) {
@@ -54,17 +44,6 @@ final class Routines {
     /** Of the runs that have ended. For any thread. */
     Execution.Stats stats() {
         return stats;
-    }
-
-    private void count(int rows) {
-        outerRows += rows;
-        requireWithinLimit(outerRows);
-    }
-
-    private static void requireWithinLimit(long rows) {
-        if (rows > MOST_OUTER_ROWS) {
-            throw ErrorCode.TOO_COMPLEX.error("that takes more work than ", MOST_OUTER_ROWS, " rows do");
-        }
     }
 
     /** What one run knows of the queries around it. */
@@ -85,10 +64,6 @@ final class Routines {
 
         ApplyOperator.Subquery subquery(Plan.Apply.Call call) {
             return new ApplyOperator.Subquery() {
-                @Override
-                public void countOuterRows(int rows) {
-                    count(rows);
-                }
 
                 @Override
                 public void runForOne(List<Object> values, Sink out) {
@@ -113,8 +88,6 @@ final class Routines {
                 held.remove(wanted.routine()).rows().close();
             }
             HashBuilder rows = new HashBuilder(wanted.types(), List.of(), context);
-            // They may be those of an endless recursion.
-            rows.reportTo(soFar -> requireWithinLimit(outerRows + soFar));
             try {
                 run(wanted.routine(), rows);
             } catch (RuntimeException e) {
@@ -135,7 +108,6 @@ final class Routines {
         /** It leaves nothing behind but its statistics, since there may be millions of runs. */
         private void run(int routine, Sink out) {
             context.checkpoint().run();
-            count(ROWS_PER_RUN);
             Plan plan = ((Plan.With) query.plan()).routines().get(routine);
             Memory memory = context.memory().part();
             Scans own = scans.apart(memory);
@@ -143,11 +115,10 @@ final class Routines {
                 Function<PhysicalPlan, PipelineRunner> runners = each -> new PipelineRunner(
                                 each, own, tasks, memory, context.spill().orElseThrow(), context.checkpoint())
                         .within(this);
-                Subqueries constants = new Subqueries(
-                        query, plan, own, each -> runners.apply(each).onlyRow());
+                Subqueries constants = new Subqueries(query, plan, own, memory, runners);
                 constants.setOuterRow(wanted -> new Expr.Literal(wanted.type(), valueOf(wanted.column())));
-                PhysicalPlan physicalPlan = constants.plan();
-                runners.apply(physicalPlan).run(physicalPlan.answer(), out);
+                constants.plan();
+                PipelineRunner.runPart(constants.replanner().orElseThrow(), runners, out);
             } finally {
                 stats = stats.plus(own.stats(0));
             }

@@ -4,7 +4,9 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
+import io.cutline.exec.operator.RowCollector;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Replanner;
@@ -23,17 +25,20 @@ final class Subqueries {
     private final Engine.Query query;
     private final Plan plan;
     private final Scans scans;
-    private final Function<PhysicalPlan, Batch> runner;
+    private final Memory memory;
+    private final Function<PhysicalPlan, PipelineRunner> runners;
     private final Map<Integer, Function<Expr.Subresult, Expr>> results = new HashMap<>();
     private final Map<Integer, PhysicalPlan> strategies = new ConcurrentSkipListMap<>();
     private Optional<Replanner> replanner = Optional.empty();
 
     /** @param plan the query's own, or that of one of its routines */
-    Subqueries(Engine.Query query, Plan plan, Scans scans, Function<PhysicalPlan, Batch> runner) {
+    Subqueries(
+            Engine.Query query, Plan plan, Scans scans, Memory memory, Function<PhysicalPlan, PipelineRunner> runners) {
         this.query = query;
         this.plan = plan;
         this.scans = scans;
-        this.runner = runner;
+        this.memory = memory;
+        this.runners = runners;
     }
 
     /** The lines of EXPLAIN for a query's subqueries, none of which it runs. */
@@ -70,10 +75,17 @@ final class Subqueries {
     }
 
     private Function<Expr.Subresult, Expr> run(int number) {
-        PhysicalPlan physicalPlan = scans.plan(plansOf(plan).get(number), this::value);
-        strategies.put(number, physicalPlan);
+        Replanner planner = scans.planner(plansOf(plan).get(number), this::value);
         try {
-            Batch row = runner.apply(physicalPlan);
+            RowCollector rows = new RowCollector(memory);
+            PipelineRunner.runPart(
+                    planner,
+                    physicalPlan -> {
+                        strategies.put(number, physicalPlan);
+                        return runners.apply(physicalPlan);
+                    },
+                    rows);
+            Batch row = rows.batches().getFirst();
             return wanted ->
                     new Expr.Literal(wanted.type(), row.column(wanted.column()).get(0));
         } catch (CutlineException e) {

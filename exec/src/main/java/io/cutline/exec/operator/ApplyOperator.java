@@ -31,8 +31,6 @@ public final class ApplyOperator implements Sink {
 
     /** Its runs finish their sinks. */
     public interface Subquery {
-        /** Throws if the query has now had too many. */
-        void countOuterRows(int rows);
 
         void runForOne(List<Object> values, Sink out);
 
@@ -64,7 +62,6 @@ public final class ApplyOperator implements Sink {
     /** Each round takes as many rows as all before it, so a LIMIT above wastes at most half of the work. */
     @Override
     public boolean accept(Batch rows) {
-        subquery.countOuterRows(rows.rows());
         waiting.add(rows);
         waitingRows += rows.rows();
         // The rows are copied once, and their values again.

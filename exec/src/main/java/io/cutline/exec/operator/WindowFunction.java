@@ -4,6 +4,8 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.WindowCall;
+import io.cutline.core.expr.WindowCall.Bound.Side;
+import io.cutline.core.expr.WindowCall.Frame;
 import io.cutline.core.memory.Memory;
 import java.util.stream.IntStream;
 
@@ -24,6 +26,38 @@ final class WindowFunction {
         aggregate = call.aggregate()
                 .map(function -> new FrameAggregate(function, call.frame(), rows, context))
                 .orElse(null);
+    }
+
+    /** Whether some rows may have their values before the last of an unordered partition has come. */
+    static boolean mayAnswerEarly(WindowCall call) {
+        Frame frame = call.frame();
+        return switch (call.kind()) {
+            case ROW_NUMBER, RANK, DENSE_RANK, LAG, LEAD -> true;
+            case PERCENT_RANK, CUME_DIST, NTILE -> false;
+            case FIRST_VALUE, LAST_VALUE, NTH_VALUE, AGGREGATE ->
+                isOfFirstRow(call)
+                        || (frame.unit() == Frame.Unit.ROWS && frame.end().side() != Side.UNBOUNDED_FOLLOWING);
+        };
+    }
+
+    private static boolean isOfFirstRow(WindowCall call) {
+        return call.kind() == WindowCall.Kind.FIRST_VALUE
+                && call.frame().start().side() == Side.UNBOUNDED_PRECEDING
+                && call.frame().exclusion() == Frame.Exclusion.NONE;
+    }
+
+    /** For such a call, whether further rows would leave this one's value as it is. */
+    boolean isSettled(int row) {
+        long ahead = switch (call.kind()) {
+            case ROW_NUMBER, RANK, DENSE_RANK -> 0;
+            case LAG -> arg(1, row) instanceof Long offset ? -offset : 0;
+            case LEAD -> arg(1, row) instanceof Long offset ? offset : 0;
+            default ->
+                call.frame().end().side() == Side.FOLLOWING
+                        ? rows.countOf(call.frame().end(), row)
+                        : 0;
+        };
+        return ahead < rows.partitionEnd(row) - row;
     }
 
     /** Where a batch that would end at {@code to} must end, for its values to be small enough. */

@@ -105,14 +105,19 @@ final class WindowRows {
         } else if (unit == Frame.Unit.RANGE && bound.side() != Bound.Side.CURRENT_ROW) {
             return search(bound, row, past);
         }
-        long count = bound.columns().isEmpty()
-                ? 0
-                : Math.min(
-                        batch.rows(), ((LongVector) batch.column(bound.columns().getFirst())).values()[row]);
+        long count = countOf(bound, row);
         long moved = past + (bound.side() == Bound.Side.PRECEDING ? -count : count);
         return unit == Frame.Unit.ROWS
                 ? Math.clamp(row + moved, first, end)
                 : groupStarts[Math.clamp(groups[row] + moved, groups[first], groups[end - 1] + 1)];
+    }
+
+    /** The rows or groups by which a bound is off the row, but no more than there are. */
+    long countOf(Bound bound, int row) {
+        return bound.columns().isEmpty()
+                ? 0
+                : Math.min(
+                        batch.rows(), ((LongVector) batch.column(bound.columns().getFirst())).values()[row]);
     }
 
     /** A NULL key moves to NULL, and so finds its peers. */

@@ -309,7 +309,8 @@ final class Domain {
                         Lists.concat(recursive.columns(), tag),
                         arm(recursive.seed(), tag(recursive.seed())),
                         arm(recursive.step(), tag(recursive.step())),
-                        recursive.dropsRepeats()),
+                        recursive.dropsRepeats(),
+                        false),
                 tag);
     }
 

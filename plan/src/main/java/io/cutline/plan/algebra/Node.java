@@ -58,8 +58,8 @@ public sealed interface Node {
             case Expand(var input, var calls, var results) -> new Expand(change.apply(input), calls, results);
             case Window(var input, var partition, var order, var calls, var results) ->
                 new Window(change.apply(input), partition, order, calls, results);
-            case Recursive(var id, var columns, var seed, var step, var distinct) ->
-                new Recursive(id, columns, change.apply(seed), change.apply(step), distinct);
+            case Recursive(var id, var columns, var seed, var step, var distinct, var mayBeCopied) ->
+                new Recursive(id, columns, change.apply(seed), change.apply(step), distinct, mayBeCopied);
             case Filter(var input, var condition) -> new Filter(change.apply(input), condition);
             case Project(var input, var columns, var values) -> new Project(change.apply(input), columns, values);
             case Join(var kind, var left, var right, var condition) ->
@@ -97,7 +97,8 @@ public sealed interface Node {
             case Aggregate aggregate ->
                 aggregate.groupBy().stream().noneMatch(key -> key.type().hasSpellings())
                         && aggregate.calls().stream().allMatch(AggregateCall::isRepeatable);
-            case Window _, Recursive _ -> false;
+            case Window _ -> false;
+            case Recursive recursive -> recursive.mayBeCopied();
             case Scan _, Values _, Filter _, Project _, Join _, Gate _, Union _, Expand _, WorkTable _ -> true;
             case Held _, Given _ -> true;
             case Apply apply -> apply.call().isRepeatable();
@@ -229,8 +230,22 @@ public sealed interface Node {
         }
     }
 
-    /** The columns of the seed and the step correspond by position. */
-    record Recursive(int id, List<Ref> columns, Node seed, Node step, boolean dropsRepeats) implements Node {}
+    /**
+     * The columns of the seed and the step correspond by position.
+     *
+     * @param mayBeCopied whether each use may run it, and so stop it
+     */
+    record Recursive(int id, List<Ref> columns, Node seed, Node step, boolean dropsRepeats, boolean mayBeCopied)
+            implements Node {
+        /** Whether each row plainly gives another. */
+        boolean isEndless() {
+            Node source = step;
+            while (source instanceof Project project) {
+                source = project.input();
+            }
+            return !dropsRepeats && source instanceof WorkTable;
+        }
+    }
 
     /** @param id a variable that nothing produces and that this counts as reading, so that a tree shows whether it holds one */
     record WorkTable(int id, List<Ref> columns) implements Node {}

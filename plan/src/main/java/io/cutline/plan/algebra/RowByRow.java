@@ -107,7 +107,8 @@ final class RowByRow {
         Optional<Node> forMany = Optional.empty();
         if (variables.isEmpty()) {
             forOne = new Node.Held(forOne, variables, List.of(), false);
-        } else if (Trees.nodesOf(List.of(forOne)).stream().noneMatch(RowByRow::needsOneRow)) {
+        } else if (Trees.nodesOf(List.of(forOne)).stream().noneMatch(RowByRow::needsOneRow)
+                && !workspace.needsOneOuterRow(forOne)) {
             Ref number = workspace.fresh(Type.INTEGER);
             Joined all = subquery.apply(new Node.Given(Lists.concat(variables, List.of(number))));
             forMany = Optional.of(workspace.project(all.rows(), Lists.concat(all.values(), List.of(number))));

@@ -90,7 +90,7 @@ public final class Unnester {
         if (lateral) {
             workspace.noteLateral(right);
         }
-        if (lateral && workspace.keepsOrderOf(left)) {
+        if (lateral && (workspace.keepsOrderOf(left) || workspace.needsOneOuterRow(right))) {
             List<SortKey> keys = order.orElseThrow().keys();
             Node rows = filter(workspace, inner, condition);
             Node joined = RowByRow.sorted(new RowByRow(workspace).lateral(kind == Kind.LEFT, left, rows), keys);
@@ -184,7 +184,10 @@ public final class Unnester {
                 return earlier.values();
             }
         }
-        List<Expr> values = workspace.isRowByRow() || workspace.keepsOrderOf(base) ? apply(whole) : join(whole);
+        List<Expr> values =
+                workspace.isRowByRow() || workspace.keepsOrderOf(base) || workspace.needsOneOuterRow(whole.rows())
+                        ? apply(whole)
+                        : join(whole);
         joined.add(new Joined(whole, guards, values));
         return values;
     }
@@ -229,7 +232,12 @@ public final class Unnester {
             return;
         }
         Kind kind = wanted ? Kind.SEMI : Kind.ANTI;
-        if (workspace.keepsOrderOf(base)) {
+        if (workspace.keepsOrderOf(base)
+                || workspace
+                        .subquery(condition)
+                        .map(Subquery::rows)
+                        .filter(workspace::needsOneOuterRow)
+                        .isPresent()) {
             filterByValue(condition, wanted);
             return;
         } else if (workspace.isRowByRow()) {

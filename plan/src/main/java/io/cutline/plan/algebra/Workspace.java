@@ -43,6 +43,7 @@ public final class Workspace {
     private int literals;
     private long outerReads;
     private boolean lostRounds;
+    private boolean hasRecursion;
 
     /**
      * @param rowByRow whether subqueries are to run only for the rows that reach them, and not as joins
@@ -65,7 +66,58 @@ public final class Workspace {
 
     /** Notes a LIMIT or OFFSET over rows that are not sorted for it. If they stem from a recursion they cannot be, since it may be endless. */
     public void noteUnsortedCut(Node rows) {
-        lostRounds |= Ordering.withRounds(this, rows).filter(Ordering::isLost).isPresent();
+        lostRounds |= Ordering.withRounds(this, rows)
+                .filter(order -> order.isLost() || sharesARecursion(rows))
+                .isPresent();
+    }
+
+    private boolean sharesARecursion(Node rows) {
+        return hasRecursion
+                && Trees.nodesOf(List.of(rows)).stream()
+                        .anyMatch(node -> node instanceof Node.Recursive && isPinned(node));
+    }
+
+    /** Whether a subquery reads both an outer row and an endless recursion. Only a run for one outer row can then stop early. */
+    public boolean endsOnlyRowByRow(Node rows) {
+        return hasRecursion
+                && passesOnEndlessRows(rows)
+                && isCorrelated(rows)
+                && Trees.nodesOf(List.of(rows)).stream()
+                        .noneMatch(node -> node instanceof Node.WorkTable own
+                                && reads(rows).get(own.id()));
+    }
+
+    private static boolean passesOnEndlessRows(Node node) {
+        return switch (node) {
+            case Node.Recursive recursive -> recursive.isEndless();
+            case Node.Filter _, Node.Project _ ->
+                passesOnEndlessRows(node.inputs().getFirst());
+            default -> false;
+        };
+    }
+
+    /** Whether that is so of any part of a subquery. */
+    boolean needsOneOuterRow(Node subquery) {
+        return hasRecursion && Trees.nodesOf(List.of(subquery)).stream().anyMatch(this::endsOnlyRowByRow);
+    }
+
+    /** Notes that only the first of these rows is needed. */
+    public void noteExists(Node rows) {
+        if (hasRecursion && !Ordering.of(this, rows).whole()) {
+            noteUnsortedCut(rows);
+        }
+    }
+
+    /** Where a LIMIT is to end it, each use runs its own, provided that all would get the same rows. */
+    public Node recursion(int id, Node seed, Node step, boolean dropsRepeats) {
+        hasRecursion = true;
+        List<Ref> columns = fresh(seed.columns());
+        Node once = new Node.Recursive(id, columns, seed, step, dropsRepeats, false);
+        boolean mayBeCopied = inOrder
+                && !isCorrelated(once)
+                && once.inputs().stream().allMatch(this::isRepeatable)
+                && (!dropsRepeats || once.distinct().isRepeatable());
+        return mayBeCopied ? new Node.Recursive(id, columns, seed, step, dropsRepeats, true) : once;
     }
 
     /** Once the statement is bound: whether it must be bound again, with {@code inOrder}. */

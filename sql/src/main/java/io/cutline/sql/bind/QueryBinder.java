@@ -162,9 +162,8 @@ final class QueryBinder {
                     last.at(),
                     "Cast the output of the non-recursive term.");
         }
-        List<Ref> columns = workspace.fresh(start.columns());
         return new Output(
-                new Node.Recursive(table.id(), columns, start, computed(step.rows(), typed.getLast()), distinct),
+                workspace.recursion(table.id(), start, computed(step.rows(), typed.getLast()), distinct),
                 seed.names(),
                 unified.objects());
     }

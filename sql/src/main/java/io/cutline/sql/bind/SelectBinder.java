@@ -322,7 +322,7 @@ final class SelectBinder {
 
     /** Without ORDER BY, the order of the input shows in what a LIMIT keeps and in what a client gets. */
     private Optional<Ordering> orderToRestore(Node rows, Query query) {
-        if (!query.isOrderedOrCut() && reader != Reader.CLIENT) {
+        if ((!query.isOrderedOrCut() && reader != Reader.CLIENT) || workspace.endsOnlyRowByRow(rows)) {
             return Optional.empty();
         }
         return Optional.of(Ordering.of(workspace, rows))

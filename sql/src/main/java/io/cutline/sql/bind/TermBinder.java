@@ -9,6 +9,7 @@ import io.cutline.core.expr.Op;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.Casts;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Subquery;
 import io.cutline.plan.algebra.Terms;
 import io.cutline.sql.bind.Names.Field;
@@ -250,8 +251,11 @@ final class TermBinder {
             case Term.Elementwise test -> arrays.elementwise(test);
             case Term.GroupingSets _ -> throw new IllegalStateException("grouping sets stand only in GROUP BY");
             case Term.Scalar scalar -> scalar(scalar);
-            case Term.Exists exists ->
-                standIn(new Subquery.Exists(subquery(exists.query()).rows()));
+            case Term.Exists exists -> {
+                Node rows = subquery(exists.query()).rows();
+                binder.workspace().noteExists(rows);
+                yield standIn(new Subquery.Exists(rows));
+            }
             case Term.Quantified quantified -> quantified(quantified);
             case Term.Unsupported missing -> unsupported(missing);
             case Term.Star _, Term.Row _ -> throw SqlException.unsupported("a whole row as a value", term.at());

@@ -1,5 +1,6 @@
 package io.cutline.sql.session;
 
+import com.google.common.collect.Maps;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
@@ -24,6 +25,7 @@ import io.cutline.sql.parse.Statement;
 import io.cutline.sql.parse.Token;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +138,20 @@ record Compiled(
 
     private static long lengthOfNames(List<Column> columns) {
         return columns.stream().mapToLong(column -> column.name().length()).sum();
+    }
+
+    /** The state with the fields, the aliases and the views that it was planned for. */
+    ClusterState laidOver(ClusterState now) {
+        Map<String, SavedView> all = new HashMap<>(now.views());
+        all.keySet().removeAll(aliases.keySet());
+        views.forEach(view -> all.put(view.name(), view));
+        return now.withViews(all)
+                .withEachIndex(index -> indices.stream()
+                        .filter(then -> then.uuid().equals(index.uuid()))
+                        .findFirst()
+                        .orElseGet(() -> index.withAliases(
+                                Maps.filterKeys(index.aliases(), alias -> !aliases.containsKey(alias)),
+                                index.aliasedIn())));
     }
 
     /** Whether another plan of the same statement was made for the same indices, and so means the same. */

@@ -96,16 +96,11 @@ final class Compiler {
         return planners.run(() -> guarded(0, memory -> Binder.define(create, zone, state, tables, memory)), watch);
     }
 
-    /** A plan that runs each subquery only for the rows that reach it. Empty if there is none, or a name has since moved. */
+    /** A plan that runs each subquery only for the rows that reach it. Empty if there is none. */
     Optional<Compiled> rowByRow(Planned first, CancellationToken watch) {
         try {
             Shape shape = first.shape().takenRowByRow();
-            // It reads the first run's cut, and so must not know of the fields that have come since.
-            ClusterState state = catalog.state()
-                    .withEachIndex(now -> first.compiled().indices().stream()
-                            .filter(then -> then.uuid().equals(now.uuid()))
-                            .findFirst()
-                            .orElse(now));
+            ClusterState state = first.compiled().laidOver(catalog.state());
             return Optional.of(withActivityIfNeeded(compiler -> compiler.plan(shape, state, watch), watch)
                             .compiled())
                     .filter(first.compiled()::meansTheSameAs);

@@ -234,8 +234,15 @@ final class QueryResult implements Result {
         return atNewerCut;
     }
 
-    /** If the second run meets a limit, the error of the first stands. */
+    /** If the second run meets a limit, the error of the first stands. If it is stopped, that error is named, since it may well be real. */
     private CutlineException reported(CutlineException failure) {
+        if (failure.code() == ErrorCode.CANCELLED && firstFailure.isPresent()) {
+            return ErrorCode.CANCELLED.error(
+                    failure.getMessage(),
+                    " (while checking whether any row meets this error: ",
+                    firstFailure.get().getMessage(),
+                    ")");
+        }
         return firstFailure
                 .filter(_ -> failure.code() == ErrorCode.TOO_COMPLEX || failure.code() == ErrorCode.OUT_OF_MEMORY)
                 .map(first -> first.code()

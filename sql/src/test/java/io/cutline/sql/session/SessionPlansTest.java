@@ -223,6 +223,21 @@ class SessionPlansTest extends OneSession {
     }
 
     @Test
+    void aSecondRunHasTheAliasesOfTheFirst() {
+        node.create("before", "a long");
+        node.create("after", "a long");
+        node.point("live", "before");
+        node.whileRunning = () -> {
+            node.whileRunning = () -> {};
+            node.point("live", "after");
+            throw ErrorCode.DIVISION_BY_ZERO.error("division by zero");
+        };
+        run("SELECT (SELECT max(buyer_id / a) FROM buyers) FROM live");
+        assertThat(node.queries).hasSize(2);
+        assertThat(lastQuery().plan().toString()).contains("before");
+    }
+
+    @Test
     void aStatementThatIsNotDescribedTakesTheColumnsOfItsCut() {
         node.create("growing", "a long");
         Prepared prepared = session.prepareUndescribed("SELECT * FROM growing", List.of());
