@@ -94,7 +94,7 @@ We ran the fault check with every join partitioned (`-Dcutline.task_rows=10`) an
 every join waited for it until admission refused others. The old code did the same.
 
 Now, once half of a join's tasks have answered, one that has taken five times as long, and 400 ms, is overdue, and is hedged on the budget like a scan. If the hedge wins, that node is the second choice for 5 s.
-A task that is merely much larger than the others is thus run twice, and an export's later chunks are never hedged for this reason. One run each, with seed 304:
+A task that is merely much larger than the others is thus run twice. An export's later chunks were not hedged until [bug 222](bugs/222-export-waits-for-a-narrow-link.md). One run each, with seed 304:
 
 | | queries refused | slowest join |
 | --- | --- | --- |

@@ -100,6 +100,7 @@ final class JoinTasks {
         @Override
         public CompletableFuture<JoinTask.Reply> send(String node, List<ShardCursor> cursors) {
             var task = new JoinTask(query.withPatience(control.patienceMillis()), from(cursors), mostBytes);
+            stragglers.asked(name);
             var call = coordinator.host().transport().call(node, JoinTask.RUN, task, TIMEOUT);
             call.thenAccept(reply -> reply.pages().ifPresent(_ -> stragglers.answered(name)));
             return call;
