@@ -79,6 +79,10 @@ public final class CpuScheduler {
         ScopedValue.where(KEEPING_CORE, true).run(work);
     }
 
+    public static boolean isKeepingCore() {
+        return KEEPING_CORE.isBound();
+    }
+
     /** Takes a lock that may be held for long. Unless it holds another, it waits without a core, or a few such would stop the node. */
     @SuppressWarnings("LockNotBeforeTry")
     public static void lock(Lock lock) {

@@ -134,6 +134,9 @@ public final class ChildPool {
 
     public void addRevoker(Revoker revoker) {
         revokers.add(revoker);
+        if (whole != null) {
+            whole.addRevoker(revoker);
+        }
     }
 
     /** Names what to do when a {@link Memory} account would otherwise be refused. */
@@ -165,6 +168,15 @@ public final class ChildPool {
     /** What it could be granted at nobody's cost. Negative if it holds too much. */
     long freeBytes() {
         return mostWithoutRevoking() - usedBytes();
+    }
+
+    /** What no child holds, whether or not it is guaranteed to one. */
+    long unusedBytes() {
+        long left = capacityBytes - usedBytes();
+        for (ChildPool other : family) {
+            left -= competesWith(other) ? other.usedBytes() : 0;
+        }
+        return left;
     }
 
     /** Charges only if {@code spareBytes} would still be free afterwards. */

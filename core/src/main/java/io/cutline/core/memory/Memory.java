@@ -5,6 +5,7 @@ import io.cutline.core.access.Limit;
 import io.cutline.core.knob.Chance;
 import io.cutline.core.settings.NodeSetting;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -23,6 +24,23 @@ public final class Memory implements MemoryAccount, AutoCloseable {
 
     /** A query is light while it holds no more than this share of the child pool's guarantee. Others leave the guarantee free. */
     private static final int LIGHT_SHARE = 8;
+
+    /** In place of what a query holds, for a charge to the top account itself. */
+    private static final long NO_QUERY = -1;
+
+    /** Heavy queries that would otherwise fail may together hold so many times the guarantee, in which one can spill. */
+    private static final int HEAVY_GUARANTEES = 2;
+
+    /** And so many times, out of what is guaranteed to other uses and lies idle. */
+    private static final int HEAVY_GUARANTEES_OF_UNUSED = 3;
+
+    private enum Need {
+        /** The caller can spill instead. */
+        SOFT,
+        HARD,
+        /** Nothing more can be taken back, and a refusal fails the query. */
+        LAST
+    }
 
     /** @param byRole present if a role set them, and not the node */
     private record Bounds(long softBytes, long hardBytes, Optional<Limit> byRole) {
@@ -47,12 +65,17 @@ public final class Memory implements MemoryAccount, AutoCloseable {
 
     private final Bounds limit;
     private final long assuredBytes;
+
+    /** What the light queries hold together. All accounts share the top one's. */
+    private final AtomicLong lightBytes;
+
     private long used;
     private boolean closed;
 
     private Memory(ChildPool pool, Memory parent, Bounds limit, long assuredBytes) {
         this.pool = pool;
         this.parent = parent;
+        this.lightBytes = parent == null ? new AtomicLong() : parent.lightBytes;
         this.limit = limit;
         this.assuredBytes = assuredBytes;
     }
@@ -125,9 +148,10 @@ public final class Memory implements MemoryAccount, AutoCloseable {
 
     /** Null if granted. Memory is taken back from other uses with no account locked. */
     private Refusal change(LongSupplier bytes, boolean soft) {
-        Refusal refusal = attempt(bytes, soft);
+        Need need = soft ? Need.SOFT : Need.HARD;
+        Refusal refusal = attempt(bytes, need);
         if (refusal != null && refusal.byPool() && pool.makeRoom(refusal.bytes)) {
-            refusal = attempt(bytes, soft);
+            refusal = attempt(bytes, need);
         }
         if (refusal == null || !refusal.byPool() || soft) {
             return refusal;
@@ -136,7 +160,10 @@ public final class Memory implements MemoryAccount, AutoCloseable {
         boolean mayFit = true;
         while (mayFit && refusal != null && refusal.byPool() && !isAtFault(refusal)) {
             mayFit = pool.useLastResort(refusal.bytes);
-            refusal = attempt(bytes, false);
+            refusal = attempt(bytes, need);
+        }
+        if (refusal != null && refusal.byPool()) {
+            refusal = attempt(bytes, Need.LAST);
         }
         if (refusal != null) {
             pool.refuse();
@@ -149,29 +176,29 @@ public final class Memory implements MemoryAccount, AutoCloseable {
         return refusal.wantedBytes > pool.limitBytes() / 2;
     }
 
-    private Refusal attempt(LongSupplier bytes, boolean soft) {
+    private Refusal attempt(LongSupplier bytes, Need need) {
         if (parent == null) {
-            return charge(bytes.getAsLong(), soft, 0);
+            return charge(bytes.getAsLong(), need, NO_QUERY);
         }
         synchronized (this) {
-            return charge(bytes.getAsLong(), soft, 0);
+            return charge(bytes.getAsLong(), need, 0);
         }
     }
 
     /** @param wantedBytes what the account below would then hold */
-    private Refusal charge(long bytes, boolean soft, long wantedBytes) {
+    private Refusal charge(long bytes, Need need, long wantedBytes) {
         if (parent == null) {
-            return chargePool(bytes, soft, wantedBytes);
+            return chargePool(bytes, need, wantedBytes);
         }
         synchronized (this) {
             if (closed || bytes == 0) {
                 return null;
             }
-            if (bytes > 0 && bytes > (soft ? limit.softBytes : limit.hardBytes) - used) {
+            if (bytes > 0 && bytes > (need == Need.SOFT ? limit.softBytes : limit.hardBytes) - used) {
                 return new Refusal(limit, 0, bytes);
             }
             assert used + bytes >= 0 : "an account of " + used + " bytes gives back " + -bytes;
-            Refusal refusal = parent.charge(bytes, soft, used + bytes);
+            Refusal refusal = parent.charge(bytes, need, used + bytes);
             if (refusal == null) {
                 used += bytes;
             }
@@ -179,18 +206,41 @@ public final class Memory implements MemoryAccount, AutoCloseable {
         }
     }
 
-    private Refusal chargePool(long bytes, boolean soft, long wantedBytes) {
+    private Refusal chargePool(long bytes, Need need, long wantedBytes) {
+        long moreLightBytes = wantedBytes == NO_QUERY ? 0 : lightPartOf(wantedBytes) - lightPartOf(wantedBytes - bytes);
         if (bytes <= 0) {
             pool.release(-bytes);
+            lightBytes.addAndGet(moreLightBytes);
             return null;
         }
         long spareBytes = wantedBytes > pool.guaranteedBytes() / LIGHT_SHARE ? pool.guaranteedBytes() : 0;
-        if (soft) {
+        if (need == Need.SOFT) {
             spareBytes = Math.max(spareBytes, pool.limitBytes() / SPARE_SHARE);
         }
-        return pool.chargeIfFree(bytes, spareBytes)
-                ? null
-                : new Refusal(null, Math.min(bytes, MemoryPool.UNLIMITED) + spareBytes, wantedBytes);
+        long allLightBytes = lightBytes.addAndGet(moreLightBytes);
+        if (pool.chargeIfFree(bytes, spareBytes)) {
+            return null;
+        }
+        if (need == Need.LAST && isAssured(bytes, moreLightBytes > 0, allLightBytes)) {
+            pool.record(bytes);
+            return null;
+        }
+        lightBytes.addAndGet(-moreLightBytes);
+        return new Refusal(null, Math.min(bytes, MemoryPool.UNLIMITED) + spareBytes, wantedBytes);
+    }
+
+    /** What cannot be refused or taken back may leave queries no room at all. They may still have this much. */
+    private boolean isAssured(long bytes, boolean light, long allLightBytes) {
+        long guarantee = pool.guaranteedBytes();
+        if (light) {
+            return allLightBytes <= guarantee && !pool.exceedsLimit(bytes);
+        }
+        long mostBytes = (bytes <= pool.unusedBytes() ? HEAVY_GUARANTEES_OF_UNUSED : HEAVY_GUARANTEES) * guarantee;
+        return bytes <= mostBytes - (pool.usedBytes() - allLightBytes) && !pool.exceedsLimit(bytes + guarantee);
+    }
+
+    private long lightPartOf(long heldBytes) {
+        return heldBytes > pool.guaranteedBytes() / LIGHT_SHARE ? 0 : heldBytes;
     }
 
     private void require(Refusal refusal) {

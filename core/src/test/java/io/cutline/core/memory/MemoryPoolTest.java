@@ -108,6 +108,32 @@ class MemoryPoolTest {
     }
 
     @Test
+    void queriesGetOnWhileWhatCannotBeRefusedOverrunsThePool() {
+        long guarantee = queries.guaranteedBytes();
+        Memory node = Memory.of(queries);
+        Memory heavy = node.forQuery(HEAP, HEAP);
+        pool.child(MemoryUse.SEGMENTS).record(CAPACITY);
+        heavy.add(2 * guarantee);
+        assertThat(heavy.tryKeep(2 * guarantee + 1)).isFalse();
+        for (int round = 0; round < 2; round++) {
+            List<Memory> light =
+                    Stream.generate(() -> node.forQuery(HEAP, HEAP)).limit(10).toList();
+            light.forEach(query -> query.add(guarantee / 10));
+            assertThat(node.forQuery(HEAP, HEAP).tryKeep(guarantee / 10)).isFalse();
+            light.forEach(Memory::close);
+        }
+    }
+
+    @Test
+    void aCacheInAPartOfAChildGivesWayToo() {
+        ChildPool cache = pool.child(MemoryUse.SEGMENTS).part(CAPACITY);
+        cache.addRevoker(cache::release);
+        cache.record(CAPACITY / 2);
+        query().add(CAPACITY / 3);
+        assertThat(heapUsed()).isLessThan(CAPACITY * 2 / 3);
+    }
+
+    @Test
     void threadsThatRaceNeverHoldTooMuchAndLeaveNothingBehind() {
         AtomicLong granted = new AtomicLong();
         try (var threads = Executors.newFixedThreadPool(4)) {

@@ -38,8 +38,12 @@ import java.util.concurrent.atomic.AtomicReference;
 final class OpenFragment {
     private static final int SCANNERS_KEPT = 32;
 
+    /** For the tables in which a scanner looks its keys up, by their text and by their codes. */
+    private static final int BYTES_PER_KEY = 96;
+
     private final Fragment fragment;
     private final Memory memory;
+    private final Memory earlierScanners;
     private final ShardStore store;
     private final Optional<SortKey> firstSortKey;
     private final CappedScan capped;
@@ -57,6 +61,7 @@ final class OpenFragment {
         memory.set(packed.size()
                 + fragment.allTables().mapToLong(InMemoryTable::sizeInBytes).sum());
         this.memory = memory;
+        earlierScanners = memory.part();
         this.store = store;
         firstSortKey = fragment.firstSortKey();
         fragment.bound().ifPresent(given -> tighten(given.value()));
@@ -200,7 +205,12 @@ final class OpenFragment {
             CappedScan scan = dividesFilter()
                     ? capped.withFirstFilter(whole -> whole.batches(batches.first, batches.end, batchCount()))
                     : capped;
-            if (scanners.size() == SCANNERS_KEPT) {
+            long bytesEach = BYTES_PER_KEY
+                    * terms.stream()
+                            .mapToLong(list -> Math.min(
+                                    list.values().size(), fragment.target().maxTerms()))
+                            .sum();
+            while (scanners.size() == SCANNERS_KEPT || !earlierScanners.trySet(scanners.size() * bytesEach)) {
                 scanners.pollFirstEntry();
             }
             scanners.put(batches, CpuScheduler.keepingCore(() -> scan.scanner(store, lists)));

@@ -28,6 +28,7 @@ public final class CachedColumn {
     private static final int WORKING_BYTES_PER_ROW = 32;
     private static final int BYTES_TO_BUILD_NARROW = 6;
     private static final int BYTES_TO_BUILD_WIDE = 14;
+    private static final int BYTES_TO_BUILD_HASHES = 8;
 
     /** Enough for the elements of any segment that is merged today. */
     private static final long LEAST_WORK_BYTES = 64 << 20;
@@ -143,7 +144,9 @@ public final class CachedColumn {
         touch();
         Codes known = codes;
         if (known == null || known.size() < rows) {
-            known = isDeclined() ? null : build(isSegmentAside() ? this::buildCodesAside : this::buildCodes);
+            known = isDeclined()
+                    ? null
+                    : build(BYTES_TO_BUILD_WIDE, isSegmentAside() ? this::buildCodesAside : this::buildCodes);
             cache.trim();
         }
         return known;
@@ -157,7 +160,7 @@ public final class CachedColumn {
     public Optional<KeywordHashes> hashes() {
         KeywordHashes known = hashes;
         if (known == null && field.isHashed()) {
-            known = build(this::buildHashes);
+            known = build(BYTES_TO_BUILD_HASHES, this::buildHashes);
             cache.trim();
         }
         return Optional.ofNullable(known);
@@ -181,13 +184,19 @@ public final class CachedColumn {
 
     /** They serve one pass over the rows, and are not worth their room until the next. */
     void shedSpellings() {
-        if (!isInUse()) {
+        if (spellings != null) {
             keep(() -> spellings = null);
         }
     }
 
+    /** A scan that has just read it is likely to be back for its next page. */
     boolean isInUse() {
-        return usedAtTick >= cache.tick();
+        return usedAtTick >= cache.tick() - 1;
+    }
+
+    /** Only a large segment takes a scan many pages. */
+    boolean isMidScan() {
+        return PartColumns.isLarge(source) && isInUse();
     }
 
     boolean hasHashes() {
@@ -225,7 +234,7 @@ public final class CachedColumn {
         Postings known = postings;
         if (known == null || known.rows() < rows) {
             field.wantPostings();
-            known = isDeclined() ? null : build(this::buildPostings);
+            known = isDeclined() ? null : build(WORKING_BYTES_PER_ROW, this::buildPostings);
             cache.trim();
         }
         return known;
@@ -273,22 +282,30 @@ public final class CachedColumn {
         }
     }
 
-    /** The heap may have room for just one build of very many elements. */
-    private <T> T build(IOSupplier<T> arrays) {
-        if (!hasTooManyElements()) {
-            return buildNow(arrays);
+    /** Builds for which the cache has no room take turns. One that holds a lock cannot wait, unless it might fill the heap. */
+    private <T> T build(int bytesPerRow, IOSupplier<T> arrays) {
+        if (!PartColumns.isLarge(source)) {
+            return buildNow(0, arrays);
         }
-        CpuScheduler.lock(cache.hugeBuild);
+        long workingBytes = (long) bytesPerRow * source.rows();
+        boolean hasRoom = cache.announceBuild(workingBytes);
         try {
-            return buildNow(arrays);
+            if (!hasTooManyElements() && (hasRoom || CpuScheduler.isKeepingCore())) {
+                return buildNow(workingBytes, arrays);
+            }
+            CpuScheduler.lock(cache.buildWithoutRoom);
+            try {
+                return buildNow(workingBytes, arrays);
+            } finally {
+                cache.buildWithoutRoom.unlock();
+            }
         } finally {
-            cache.hugeBuild.unlock();
+            cache.endBuild(workingBytes);
         }
     }
 
-    private <T> T buildNow(IOSupplier<T> arrays) {
+    private <T> T buildNow(long workingBytes, IOSupplier<T> arrays) {
         CpuScheduler.lock(building);
-        long workingBytes = PartColumns.isLarge(source) ? (long) WORKING_BYTES_PER_ROW * source.rows() : 0;
         cache.recordWork(workingBytes);
         boolean slow = source.isSealed() && cache.beingBuilt.add(source);
         try {
@@ -297,6 +314,7 @@ public final class CachedColumn {
             throw new UncheckedIOException(e);
         } finally {
             cache.recordWork(-workingBytes);
+            touch();
             if (slow) {
                 cache.beingBuilt.remove(source);
             }

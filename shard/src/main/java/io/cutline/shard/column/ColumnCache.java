@@ -45,11 +45,21 @@ public final class ColumnCache {
 
     private static final int KEPT_SHARE = 8;
 
+    /** Beside one, the builds of large columns work in one part in this many of the budget. */
+    private static final int BUILDS_SHARE = 8;
+
+    /** A few columns of the largest segments. */
+    private static final long USUAL_IN_USE_BYTES = 64 << 20;
+
     private final ChildPool heap;
     private final OffHeapCache offHeapCache;
     private final Turns parsing;
     private final boolean isAside;
-    final ReentrantLock hugeBuild = new ReentrantLock();
+    final ReentrantLock buildWithoutRoom = new ReentrantLock();
+    private final AtomicLong announcedBuildBytes = new AtomicLong();
+
+    /** Columns that scans are in the middle of stay up to this size, or each page would build them again. */
+    private final long inUseBytes;
 
     private final long budgetBytes;
     private final long dictionaryBudgetBytes;
@@ -84,15 +94,17 @@ public final class ColumnCache {
     private record FieldName(UUID index, Column column) {}
 
     public ColumnCache(MemoryPool pool) {
-        this(pool.child(MemoryUse.COLUMNS), pool.child(MemoryUse.OFF_HEAP_COLUMNS), new Turns(pool), false);
+        this(pool.child(MemoryUse.COLUMNS), pool.child(MemoryUse.OFF_HEAP_COLUMNS), new Turns(pool), Optional.empty());
     }
 
-    private ColumnCache(ChildPool heap, ChildPool offHeap, Turns parsing, boolean isAside) {
-        this.isAside = isAside;
+    private ColumnCache(ChildPool heap, ChildPool offHeap, Turns parsing, Optional<ColumnCache> first) {
+        this.isAside = first.isPresent();
         this.heap = heap;
         this.offHeapCache = new OffHeapCache(offHeap);
         this.parsing = parsing;
         this.budgetBytes = heap.limitBytes();
+        this.inUseBytes = first.map(cache -> cache.inUseBytes)
+                .orElse(Math.clamp(USUAL_IN_USE_BYTES, budgetBytes / KEPT_SHARE, budgetBytes / SPARE_SHARE));
         this.dictionaryBudgetBytes = budgetBytes / 5 * 3;
         this.dictionaryRoomBytes = new AtomicLong(dictionaryBudgetBytes);
         heap.addRevoker(this::revoke);
@@ -100,7 +112,7 @@ public final class ColumnCache {
 
     /** A second cache for the same parts, with fields and dictionaries of its own, and nothing outside the heap. A node has one at most. */
     public ColumnCache aside(ChildPool itsHeap) {
-        return new ColumnCache(itsHeap, MemoryPool.alone(MemoryUse.OFF_HEAP_COLUMNS, 0), parsing, true);
+        return new ColumnCache(itsHeap, MemoryPool.alone(MemoryUse.OFF_HEAP_COLUMNS, 0), parsing, Optional.of(this));
     }
 
     boolean isAside() {
@@ -417,6 +429,15 @@ public final class ColumnCache {
         offHeapCache.leave(bytes);
     }
 
+    /** Whether a build that works in so many bytes has room beside the others. Either way {@link #endBuild} must follow. */
+    boolean announceBuild(long bytes) {
+        return announcedBuildBytes.addAndGet(bytes) <= budgetBytes / BUILDS_SHARE;
+    }
+
+    void endBuild(long bytes) {
+        announcedBuildBytes.addAndGet(-bytes);
+    }
+
     /** For what a build holds while it runs. */
     void recordWork(long moreBytes) {
         heap.record(moreBytes);
@@ -449,11 +470,7 @@ public final class ColumnCache {
                 shrinkTo(mostBytes - allowance / 16, column -> column.moveOffHeap(offHeapCache));
             }
             if (bytes() > allowance && !areColumnsFew()) {
-                shrinkTo(allowance - allowance / 16, column -> {
-                    if (!areColumnsFew()) {
-                        column.evict();
-                    }
-                });
+                evictTo(allowance - allowance / 16);
             }
         } finally {
             trimming.unlock();
@@ -461,9 +478,30 @@ public final class ColumnCache {
         heap.makeRoom(0);
     }
 
+    private void evictTo(long goalBytes) {
+        if (isAside) {
+            shrinkTo(goalBytes, column -> {
+                if (column.isInUse()) {
+                    column.shedSpellings();
+                } else {
+                    column.evict();
+                }
+            });
+        }
+        shrinkTo(goalBytes, column -> {
+            if (mayEvict(column)) {
+                column.evict();
+            }
+        });
+    }
+
+    private boolean mayEvict(CachedColumn column) {
+        return !areColumnsFew() && !(column.isMidScan() && columnBytes.get() <= inUseBytes);
+    }
+
     /** Frees what does a small cache least good for its size. */
     private void spareColumns(long allowance) {
-        columns.forEach(CachedColumn::shedSpellings);
+        columns.stream().filter(column -> !column.isInUse()).forEach(CachedColumn::shedSpellings);
         if (bytes() > allowance && dictionaryBytes() > allowance / KEPT_SHARE) {
             hashLargestDictionary();
         }
@@ -477,7 +515,7 @@ public final class ColumnCache {
     private void takeOffHeap(CachedColumn column) {
         if (offHeapCache.hasRoomFor(column.bytes())) {
             column.moveOffHeap(offHeapCache);
-        } else if (!areColumnsFew()) {
+        } else if (mayEvict(column)) {
             column.evict();
         }
     }
@@ -500,7 +538,7 @@ public final class ColumnCache {
     /** The second cache may hold less than one query needs. It spares what that asks for, and of this what is dearest to build. */
     private long idlenessOf(CachedColumn column, long now) {
         if (!isAside) {
-            return (now - column.usedAtTick()) / TICKS_BETWEEN_SWEEPS;
+            return column.isMidScan() ? -1 : (now - column.usedAtTick()) / TICKS_BETWEEN_SWEEPS;
         }
         long sinceAsked = now - column.field().askedAtTick();
         return column.isInUse() ? -1 : 2 * sinceAsked + (column.hasHashes() ? 0 : 1);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ColumnCacheTest {
@@ -76,6 +77,50 @@ class ColumnCacheTest {
         elements.rows = Integer.MAX_VALUE;
         CachedColumn column = new CachedColumn(cache, cache.field(new UUID(1, 1), nested), elements);
         assertThatThrownBy(() -> column.codes(1)).hasMessageContaining("elements of [lines.n] in one segment");
+    }
+
+    private static Rows segment() {
+        Rows rows = new Rows();
+        rows.sealed = true;
+        return rows;
+    }
+
+    @Test
+    void aFullCacheKeepsTheColumnThatAScanIsInTheMiddleOf() {
+        cache.chargeProjections(cache.budgetBytes());
+        Rows rows = segment();
+        rows.rows = ROWS / 2;
+        AtomicInteger builds = new AtomicInteger();
+        rows.beforeLoad = builds::incrementAndGet;
+        CachedColumn column = new CachedColumn(cache, field, rows);
+        for (int page = 0; page < 5; page++) {
+            column.codes(1);
+            cache.advance();
+            cache.tidy();
+        }
+        assertThat(builds).hasValue(1);
+        cache.advance();
+        cache.tidy();
+        assertThat(column.cachedRows()).isZero();
+    }
+
+    @Test
+    void buildsForWhichTheCacheHasNoRoomTakeTurns() {
+        Rows first = segment();
+        Rows second = segment();
+        AtomicInteger begun = new AtomicInteger();
+        second.beforeLoad = begun::incrementAndGet;
+        CompletableFuture<Codes> other = new CompletableFuture<>();
+        first.beforeLoad = () -> {
+            var _ = other.completeAsync(
+                    () -> new CachedColumn(cache, field, second).codes(ROWS), Thread::startVirtualThread);
+            while (begun.get() == 0 && !cache.buildWithoutRoom.hasQueuedThreads()) {
+                Thread.onSpinWait();
+            }
+            assertThat(begun).hasValue(0);
+        };
+        new CachedColumn(cache, field, first).codes(ROWS);
+        assertThat(other.join().size()).isEqualTo(ROWS);
     }
 
     /** A build may be waiting for that very turn. */
