@@ -248,7 +248,8 @@ public final class Node implements AutoCloseable {
         documents.addTo(router);
         new SearchEndpoints(cluster.catalog(), clientSessions(directory), cluster.documents(), cuts)
                 .addTo(router, documents::count);
-        new BulkEndpoint(cluster.catalog(), cluster.documents(), cluster.admin(), cuts, meters).addTo(router);
+        new BulkEndpoint(cluster.catalog(), cluster.documents(), cluster.admin(), cuts, meters)
+                .addTo(router, config.data().resolve("spill"));
         new ConsoleEndpoints(config.name(), cuts::ageMillis).addTo(router);
         new SqlEndpoint(clientSessions(directory)).addTo(router);
         new QueryEndpoints(sessions.activity(), sessions.everywhere()).addTo(router);

@@ -42,13 +42,17 @@ public final class SpillFolder {
     }
 
     /** The operating system deletes the file when it is closed, or when this process dies. */
-    FileChannel newFile() throws IOException {
+    public static FileChannel newFileIn(Path path) throws IOException {
         return FileChannel.open(
                 Files.createDirectories(path).resolve(UUID.randomUUID().toString()),
                 StandardOpenOption.CREATE_NEW,
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    FileChannel newFile() throws IOException {
+        return newFileIn(path);
     }
 
     long freeBytes() {

@@ -15,16 +15,13 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 
 /** One request's body, as it arrives. Closing it skips what is left, so that the next request can be read. */
 final class Body extends InputStream {
     private static final int MAX_BYTES = 100 << 20;
-    private static final int STEP_BYTES = 64 << 10;
+    private static final int STEP_BYTES = 16 << 10;
     private static final int GZIP_BUFFER_BYTES = 8 << 10;
     private static final Duration MAX_PAUSE = Duration.ofSeconds(60);
 
@@ -59,32 +56,25 @@ final class Body extends InputStream {
         return state == State.ARRIVING || state == State.ENDED;
     }
 
-    /** The whole body, inflated. Memory is charged as bytes come, so announcing a length ties nothing up. */
-    byte[] readWhole() {
+    /** Reads the whole body, inflated. Memory is charged as bytes come, so announcing a length ties nothing up. */
+    void readInto(Spool spool) {
         requireWithinLimit(HttpUtil.getContentLength(head, 0L));
         try {
             InputStream plain = inflated();
-            // In pieces, since an array that doubles would hold up to three times what is charged.
-            List<byte[]> pieces = new ArrayList<>();
-            byte[] last = new byte[1024];
-            int filled = 0;
-            int size = 0;
+            byte[] step = new byte[1024];
             int read;
-            while ((read = plain.read(last, filled, last.length - filled)) >= 0) {
-                filled += read;
-                size += read;
-                requireWithinLimit(size);
-                memory.grow(read);
-                if (filled == last.length) {
-                    pieces.add(last);
-                    last = new byte[Math.min(size, STEP_BYTES)];
-                    filled = 0;
+            while ((read = plain.read(step)) >= 0) {
+                requireWithinLimit(spool.size() + read);
+                long held = spool.heldBytes();
+                spool.write(step, 0, read);
+                if (spool.heldBytes() > held) {
+                    memory.grow(spool.heldBytes() - held);
+                }
+                if (step.length < STEP_BYTES && spool.size() > 8L * step.length) {
+                    step = new byte[2 * step.length];
                 }
             }
             plain.close();
-            ByteBuffer whole = ByteBuffer.allocate(size);
-            pieces.forEach(whole::put);
-            return whole.put(last, 0, filled).array();
         } catch (IOException e) {
             throw ErrorCode.BAD_REQUEST.error("cannot read the body: ", e.getMessage());
         }

@@ -99,6 +99,7 @@ public final class HttpProtocol implements Protocol {
         Response response = new Response(client, head, memory);
         String routeName = "none";
         boolean pretty = false;
+        Spool content = Spool.inMemory();
         try (memory) {
             Target target = target(head);
             pretty = !target.query().getOrDefault("pretty", "false").equals("false");
@@ -116,10 +117,12 @@ public final class HttpProtocol implements Protocol {
             if (route.sheddable()) {
                 client.requireTimely();
             }
-            byte[] content = new byte[0];
+            if (route.endpoint() instanceof Router.Spooling spooling) {
+                content = new Spool(memory.partBytes(), spooling.folder());
+            }
             // A stranger gets none of the memory for requests.
             if (open.isEmpty()) {
-                content = readCharged(head, body, memory);
+                readCharged(head, body, memory, content);
                 // The body came as slowly as its sender liked, and the user may have changed meanwhile.
                 caller = trail.admit(authenticator, head, target);
                 route.guard().check(caller, params);
@@ -149,18 +152,20 @@ public final class HttpProtocol implements Protocol {
                 return false;
             }
             response.send(Reply.error(failure), pretty, HttpUtil.isKeepAlive(head) && body.isSkippable());
+        } finally {
+            content.close();
         }
         sample.stop(meters.timer(
                 "cutline.http.requests", "route", routeName, "status", Integer.toString(response.status())));
         return response.keepsAlive();
     }
 
-    private static byte[] readCharged(HttpRequest head, Body body, Budget.Share memory) {
+    private static void readCharged(HttpRequest head, Body body, Budget.Share memory, Spool content) {
         long headBytes = Inboxes.weight(head);
         if (headBytes > FREE_HEAD_BYTES) {
             memory.grow(headBytes);
         }
-        return body.readWhole();
+        body.readInto(content);
     }
 
     /** Not {@code text/html}, which Java's own HttpURLConnection asks for unless it is told otherwise. */

@@ -16,7 +16,27 @@ import java.util.Optional;
  * @param wantsPage whether a browser will show the reply as a page
  */
 public record Request(
-        Map<String, String> params, byte[] body, Budget.Share memory, Client client, Caller caller, boolean wantsPage) {
+        Map<String, String> params,
+        Spool content,
+        Budget.Share memory,
+        Client client,
+        Caller caller,
+        boolean wantsPage) {
+    public Request(
+            Map<String, String> params,
+            byte[] body,
+            Budget.Share memory,
+            Client client,
+            Caller caller,
+            boolean wantsPage) {
+        this(params, Spool.inMemory(), memory, client, caller, wantsPage);
+        content.write(body, 0, body.length);
+    }
+
+    public byte[] body() {
+        return content.whole();
+    }
+
     public Optional<String> param(String name) {
         return Optional.ofNullable(params.get(name));
     }
@@ -45,12 +65,12 @@ public record Request(
     /** The body as a tree, where no body is an empty object. */
     public ObjectNode json() {
         chargeTree();
-        return Json.parse(body, "the body");
+        return Json.parse(body(), "the body");
     }
 
     /** For an endpoint that is about to parse the whole body. */
     public void chargeTree() {
         int treeBytesPerByte = 16;
-        memory.grow(Math.max((long) treeBytesPerByte * body.length, TreeSize.of(body)));
+        memory.grow(Math.max((long) treeBytesPerByte * content.size(), TreeSize.of(body())));
     }
 }

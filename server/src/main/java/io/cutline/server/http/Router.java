@@ -4,6 +4,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,14 @@ public final class Router {
     /** Runs on the client's own thread, and may block. */
     public interface Endpoint {
         Reply answer(Request request);
+    }
+
+    /** One that reads {@link Request#content} in parts, so that most of a large body can wait in this folder. */
+    public record Spooling(Path folder, Endpoint endpoint) implements Endpoint {
+        @Override
+        public Reply answer(Request request) {
+            return endpoint.answer(request);
+        }
     }
 
     /** Throws unless the caller may use a route. It runs before the body is read, and again after. */

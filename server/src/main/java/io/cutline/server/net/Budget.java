@@ -25,6 +25,8 @@ public final class Budget {
     /** What reading a byte of its reply takes off that time. So a client that reads a megabyte a second is never slow. */
     private static final long FORGIVEN_NANOS_PER_BYTE = 1000;
 
+    private static final int PARTS = 4;
+
     private final ChildPool pool;
     private final ChildPool reserve;
     private final LongSupplier nanoTime;
@@ -83,6 +85,7 @@ public final class Budget {
     /** What one request holds. For one thread, except that while it waits it belongs to the lock of the budget. */
     public final class Share implements AutoCloseable {
         private long heldBytes;
+        private long workBytes;
 
         /** The part of that which is from the reserve. */
         private long reservedBytes;
@@ -115,6 +118,19 @@ public final class Budget {
             boolean taken = heldBytes + bytes <= ChildPool.SMALL_BYTES && reserve.tryCharge(bytes);
             reservedBytes += taken ? bytes : 0;
             return taken;
+        }
+
+        /** The most that a request should hold at a time, if it can be dealt with in parts. */
+        public long partBytes() {
+            return capacityBytes / PARTS;
+        }
+
+        /** For work that is repeated, and holds so much each time. As {@link #growAtMost}, by what that exceeds the most so far. */
+        public void coverWork(long bytes) {
+            if (bytes > workBytes) {
+                growAtMost(bytes - workBytes);
+                workBytes = bytes;
+            }
         }
 
         /** For what cannot be split, and so may have the whole budget if that is less. */
@@ -192,6 +208,7 @@ public final class Budget {
             pool.release(heldBytes - reservedBytes);
             reserve.release(reservedBytes);
             reservedBytes = 0;
+            workBytes = 0;
             heldBytes = 0;
             replying = false;
             waitedNanos = 0;

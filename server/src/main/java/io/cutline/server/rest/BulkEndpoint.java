@@ -1,36 +1,39 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import io.cutline.cluster.data.Documents;
-import io.cutline.core.CutlineException;
-import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
-import io.cutline.shard.Write;
-import io.cutline.shard.WriteResult;
+import io.cutline.server.http.Spool;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import org.apache.lucene.util.IOConsumer;
 
-/** {@code _bulk}. Each index gets its writes in one call, and the calls run side by side. */
+/** {@code _bulk}. One that would take much of the memory for requests is applied a slice at a time. */
 public final class BulkEndpoint {
+    private static final int SLICES_PER_PART = 4;
+
+    /** For its part, and the failure that it keeps if there is no such index. */
+    private static final int BYTES_PER_NAME = 2048;
+
     private final Documents documents;
     private final WriteTargets targets;
     private final CutService cuts;
@@ -43,60 +46,130 @@ public final class BulkEndpoint {
         this.cuts = cuts;
     }
 
-    public void addTo(Router router) {
+    /** @param spillFolder for what memory has no room for */
+    public void addTo(Router router, Path spillFolder) {
         Router writers = router.forAnyUser().shedding();
-        writers.add("POST PUT", "/_bulk", this::bulk, "refresh");
-        writers.add("POST PUT", "/{index}/_bulk", this::bulk, "refresh");
+        var endpoint = new Router.Spooling(spillFolder, this::bulk);
+        writers.add("POST PUT", "/_bulk", endpoint, "refresh");
+        writers.add("POST PUT", "/{index}/_bulk", endpoint, "refresh");
     }
+
+    /** @param items writes the result of each */
+    private record Outcome(BulkWrites writes, IOConsumer<JsonGenerator> items) {}
 
     Reply bulk(Request request) {
         long startNanos = System.nanoTime();
         boolean refresh = Refresh.isAskedFor(request);
-        refuseUnparsed(request);
-        BulkRoom room = new BulkRoom(documents);
-        List<BulkItem> items =
-                BulkParser.parse(request.body(), request.segment("index"), request.memory(), room::count);
-        Map<String, Part> parts = new LinkedHashMap<>();
-        Map<UUID, Part> byIndex = new HashMap<>();
-        Predicate<String> mayCreate = WriteTargets.creationsOf(items);
-        boolean anyInvalid = false;
-        for (BulkItem item : items) {
-            switch (item) {
-                case BulkItem.Valid(var _, String index, Write write) ->
-                    parts.computeIfAbsent(index, name -> partFor(request, name, mayCreate, byIndex))
-                            .writes
-                            .add(write);
-                case BulkItem.Invalid _ -> anyInvalid = true;
-            }
-        }
-        // Not sooner: on a busy node hundreds of bulks could find room at once, before any of them is under way.
-        room.ask();
-        parts.values().stream().distinct().forEach(part -> part.send(request, room));
-        parts.values().forEach(part -> part.results.join());
-        List<IndexInfo> written =
-                parts.values().stream().flatMap(part -> part.index.stream()).toList();
-        boolean unseen = refresh && !Refresh.await(cuts, written).isEmpty();
-        boolean errors = anyInvalid || parts.values().stream().anyMatch(Part::hasFailures);
-        if (errors) {
-            refusedItems.increment((double) parts.values().stream()
-                    .distinct()
-                    .flatMap(part -> part.results.join().stream())
-                    .filter(result -> result instanceof WriteResult.Failed failure && WriteJson.status(failure) >= 429)
-                    .count());
-        }
+        Outcome outcome = BulkSlices.exceeds(request.content(), request.memory().partBytes())
+                ? inSlices(request)
+                : atOnce(request);
+        boolean unseen =
+                refresh && !Refresh.await(cuts, outcome.writes.indices()).isEmpty();
+        refusedItems.increment((double) outcome.writes.refused());
         long tookMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
         return new Reply.Streamed(200, json -> {
             json.writeStartObject();
             json.writeNumberField("took", tookMillis);
-            json.writeBooleanField("errors", errors);
+            json.writeBooleanField("errors", outcome.writes.hasErrors());
             Refresh.report(json, unseen);
             json.writeArrayFieldStart("items");
-            for (BulkItem item : items) {
-                writeItem(json, item, parts);
-            }
+            outcome.items.accept(json);
             json.writeEndArray();
             json.writeEndObject();
         });
+    }
+
+    private Outcome atOnce(Request request) {
+        refuseUnparsed(request);
+        BulkRoom room = new BulkRoom(documents);
+        List<BulkItem> items =
+                BulkParser.parse(request.body(), request.segment("index"), request.memory(), room::count);
+        // The items have copies of their documents, and take over the charge.
+        request.content().discard();
+        var writes = new BulkWrites(documents, targets, request, room, creatingAmong(items));
+        writes.send(items);
+        return new Outcome(writes, json -> {
+            for (BulkItem item : items) {
+                writes.writeItem(json, item);
+            }
+        });
+    }
+
+    /** The body is read twice, so that what refuses the whole request, even a lack of memory, does so before anything is applied. */
+    private Outcome inSlices(Request request) {
+        long sliceBytes = request.memory().partBytes() / SLICES_PER_PART;
+        request.memory().growAtMost(sliceBytes);
+        long[] chargedBytes = {0};
+        Supplier<BulkSlices> reading =
+                () -> new BulkSlices(request.content().open(), request.segment("index"), sliceBytes, bytes -> {
+                    if (bytes > chargedBytes[0]) {
+                        request.memory().growAtMost(bytes - chargedBytes[0]);
+                        chargedBytes[0] = bytes;
+                    }
+                });
+        BulkWrites writes = survey(request, reading.get());
+        Spool results = request.content().companion(sliceBytes);
+        BulkSlices slices = reading.get();
+        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
+            var packed = new DeflaterOutputStream(results, deflater);
+            try (JsonGenerator json =
+                    Json.MAPPER.createGenerator(packed).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)) {
+                while (sendNext(slices, writes, json)) {
+                    request.client().checkpoint();
+                }
+            }
+            packed.finish();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        request.content().discard();
+        return new Outcome(writes, json -> {
+            try (JsonParser items = Json.MAPPER.createParser(new InflaterInputStream(results.open()))) {
+                while (items.nextToken() != null) {
+                    json.copyCurrentStructure(items);
+                }
+            }
+        });
+    }
+
+    private BulkWrites survey(Request request, BulkSlices slices) {
+        BulkRoom room = new BulkRoom(documents);
+        Set<String> names = new HashSet<>();
+        ObjIntConsumer<String> tally = (name, bytes) -> {
+            if (names.add(name)) {
+                request.memory().grow(BYTES_PER_NAME + 4L * name.length());
+            }
+            room.count(name, bytes);
+        };
+        List<BulkItem> items = slices.next(tally);
+        BulkParser.requireAny(items);
+        Set<String> creating = new HashSet<>();
+        while (!items.isEmpty()) {
+            creating.addAll(creatingAmong(items));
+            items.clear();
+            request.client().checkpoint();
+            items = slices.next(tally);
+        }
+        return new BulkWrites(documents, targets, request, room, creating);
+    }
+
+    private static boolean sendNext(BulkSlices slices, BulkWrites writes, JsonGenerator results) throws IOException {
+        List<BulkItem> items = slices.next((_, _) -> {});
+        writes.send(items);
+        for (BulkItem item : items) {
+            writes.writeItem(results, item);
+        }
+        return !items.isEmpty();
+    }
+
+    private static Set<String> creatingAmong(List<BulkItem> items) {
+        Set<String> names = new HashSet<>();
+        for (BulkItem item : items) {
+            if (item instanceof BulkItem.Valid valid && WriteTargets.createsIndex(valid.write())) {
+                names.add(valid.index());
+            }
+        }
+        return names;
     }
 
     /** Most bulks of a flood are refused, and parsing them would take much of the cores from those that are not. */
@@ -104,92 +177,6 @@ public final class BulkEndpoint {
         BulkRoom room = new BulkRoom(documents);
         if (BulkParser.skim(request.body(), request.segment("index"), room::count)) {
             room.ask();
-        }
-    }
-
-    /** An index and its aliases share a part, so that the writes to one document stay in order. */
-    private Part partFor(Request request, String name, Predicate<String> mayCreate, Map<UUID, Part> byIndex) {
-        Part part = new Part(name);
-        try {
-            part.index = Optional.of(targets.resolve(request, name, mayCreate));
-            return byIndex.computeIfAbsent(part.index.get().uuid(), _ -> part);
-        } catch (CutlineException | CompletionException e) {
-            part.unresolved = e;
-            return part;
-        }
-    }
-
-    private static void writeItem(JsonGenerator json, BulkItem item, Map<String, Part> parts) throws IOException {
-        json.writeStartObject();
-        json.writeObjectFieldStart(item.action().label());
-        switch (item) {
-            case BulkItem.Invalid(var _, String index, String id, var failure) ->
-                writeRefused(json, index, id, failure);
-            case BulkItem.Valid(var _, String index, Write write) -> {
-                Part part = parts.get(index);
-                WriteResult result = part.nextResult();
-                if (result instanceof WriteResult.Failed failure && part.index.isEmpty()) {
-                    writeRefused(json, index, write.id(), failure);
-                } else {
-                    WriteJson.fields(json, part.index.orElseThrow(), write.id(), result);
-                    json.writeNumberField("status", WriteJson.status(result));
-                }
-            }
-        }
-        json.writeEndObject();
-        json.writeEndObject();
-    }
-
-    private static void writeRefused(JsonGenerator json, String index, String id, WriteResult.Failed failure)
-            throws IOException {
-        json.writeStringField("_index", index == null ? "" : index);
-        json.writeStringField("_id", id);
-        json.writeNumberField("status", WriteJson.status(failure));
-        WriteJson.error(json, failure);
-    }
-
-    /** The writes of one request to one index. A failure here is each write's own, and never the request's. */
-    private final class Part {
-        /** The first by which the request called the index. */
-        private final String name;
-
-        private final List<Write> writes = new ArrayList<>();
-        private Optional<IndexInfo> index = Optional.empty();
-        private CompletableFuture<List<WriteResult>> results;
-        /** Why there is no index, or null. */
-        private RuntimeException unresolved;
-
-        private int reported;
-
-        Part(String name) {
-            this.name = name;
-        }
-
-        void send(Request request, BulkRoom room) {
-            try {
-                if (request.caller().may(Right.WRITE, name)) {
-                    room.require(name);
-                }
-                IndexInfo resolved = index.orElseThrow(() -> unresolved);
-                index = Optional.of(targets.withNewFields(request, resolved, writes));
-                results =
-                        documents.write(index.get(), writes, room.shareOf(name)).exceptionally(this::allFailed);
-            } catch (CutlineException | CompletionException e) {
-                results = CompletableFuture.completedFuture(allFailed(e));
-            }
-        }
-
-        boolean hasFailures() {
-            return results.join().stream().anyMatch(WriteResult.Failed.class::isInstance);
-        }
-
-        WriteResult nextResult() {
-            return results.join().get(reported++);
-        }
-
-        private List<WriteResult> allFailed(Throwable thrown) {
-            CutlineException failure = CutlineException.of(thrown);
-            return Collections.nCopies(writes.size(), new WriteResult.Failed(failure.code(), failure.getMessage()));
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 
 /**
  * Cuts NDJSON into items, parsing the action lines only.
@@ -27,7 +28,7 @@ import java.util.function.ObjIntConsumer;
  */
 final class BulkParser {
     /** Roughly what the objects for an item and its result weigh. */
-    private static final int ITEM_OVERHEAD_BYTES = 256;
+    static final int ITEM_OVERHEAD_BYTES = 256;
 
     /** A shorter body is parsed about as soon as it is skimmed. */
     private static final int LEAST_SKIMMED_BYTES = 16 << 10;
@@ -45,7 +46,7 @@ final class BulkParser {
     private int lineEnd = -1;
     private int lineNumber;
 
-    private BulkParser(byte[] body, String defaultIndex) {
+    BulkParser(byte[] body, String defaultIndex) {
         this.body = body;
         this.defaultIndex = defaultIndex;
     }
@@ -67,10 +68,14 @@ final class BulkParser {
                 }
             }
         }
+        requireAny(items);
+        return items;
+    }
+
+    static void requireAny(List<BulkItem> items) {
         if (items.isEmpty()) {
             throw ErrorCode.BAD_REQUEST.error("the bulk request holds no actions");
         }
-        return items;
     }
 
     /**
@@ -117,13 +122,17 @@ final class BulkParser {
     }
 
     private BulkItem item() {
-        try (JsonParser line = parsers.createParser(body, lineStart, lineEnd - lineStart)) {
+        return item(body, lineStart, lineEnd, lineNumber, () -> nextLine() ? lineBytes() : new byte[0]);
+    }
+
+    /** @param source gives the line after this action's, without its end, or nothing if there is none */
+    BulkItem item(byte[] text, int from, int to, int number, Supplier<byte[]> source) {
+        try (JsonParser line = parsers.createParser(text, from, to - from)) {
             String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;
-            Action action = Action.labelled(label).orElseThrow(this::noAction);
-            boolean hasSource = action != Action.DELETE && nextLine();
-            return item(action, line, hasSource ? lineBytes() : new byte[0]);
+            Action action = Action.labelled(label).orElseThrow(() -> noAction(number));
+            return item(action, line, action == Action.DELETE ? new byte[0] : source.get());
         } catch (IOException _) {
-            throw noAction();
+            throw noAction(number);
         }
     }
 
@@ -144,7 +153,7 @@ final class BulkParser {
         }
     }
 
-    private CutlineException noAction() {
+    static CutlineException noAction(int lineNumber) {
         return ErrorCode.BAD_REQUEST.error(
                 "line ", lineNumber, " should name an action (index, create, update or delete); nothing was applied");
     }
@@ -161,8 +170,12 @@ final class BulkParser {
     }
 
     private boolean lineIsBlank() {
-        for (int i = lineStart; i < lineEnd; i++) {
-            if (!Character.isWhitespace(body[i])) {
+        return isBlank(body, lineStart, lineEnd);
+    }
+
+    static boolean isBlank(byte[] text, int from, int to) {
+        for (int i = from; i < to; i++) {
+            if (!Character.isWhitespace(text[i])) {
                 return false;
             }
         }

@@ -1,6 +1,5 @@
 package io.cutline.server.rest;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
 import io.cutline.cluster.data.Documents;
 import io.cutline.core.CutlineException;
@@ -23,9 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What comes before writes are sent: finding their index or making it from a template, and mapping their new fields if it is dynamic. */
 record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
@@ -64,15 +61,10 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
     }
 
     /** The {@code mayCreate} of one bulk. It throws once it has said yes too often. */
-    static Predicate<String> creationsOf(List<BulkItem> items) {
-        Supplier<Set<String>> wanted = Suppliers.memoize(() -> items.stream()
-                .flatMap(item -> item instanceof BulkItem.Valid valid && createsIndex(valid.write())
-                        ? Stream.of(valid.index())
-                        : Stream.empty())
-                .collect(Collectors.toSet()));
+    static Predicate<String> creationsOf(Set<String> wanted) {
         AtomicInteger created = new AtomicInteger();
         return name -> {
-            if (wanted.get().contains(name) && created.incrementAndGet() > MOST_CREATED_BY_A_BULK) {
+            if (wanted.contains(name) && created.incrementAndGet() > MOST_CREATED_BY_A_BULK) {
                 throw ErrorCode.OVERLOADED.error(
                         "one bulk may create ",
                         MOST_CREATED_BY_A_BULK,
@@ -80,7 +72,7 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
                         name,
                         "] again");
             }
-            return wanted.get().contains(name);
+            return wanted.contains(name);
         };
     }
 
@@ -133,7 +125,7 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
                 .mapToLong(source -> source.length)
                 .max()
                 .orElse(0);
-        request.memory().grow(WORKING_BYTES_PER_BYTE * widest);
+        request.memory().coverWork(WORKING_BYTES_PER_BYTE * widest);
         List<Mapping.Field> found = NewFields.of(index.mapping(), writes);
         if (found.isEmpty()) {
             return index;

@@ -48,7 +48,7 @@ class BulkEndpointTest {
             Mapping.EMPTY,
             List.of(new GroupInfo(new UUID(1, 0), 0, 1, List.of("away"), List.of("away"))));
 
-    private final Budget budget = new Budget(1 << 20);
+    private final Budget budget = new Budget(64 << 20);
     private ClusterState known = ClusterState.EMPTY.withIndex(FLOODED);
     private BulkEndpoint endpoint;
 

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import io.cutline.server.net.Budget;
 import io.cutline.shard.Write;
+import java.io.ByteArrayInputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,10 +104,21 @@ class BulkParserTest {
         assertThat(parse(update.formatted(",\"doc\":{}"))).containsExactly("400");
     }
 
+    /** Slices must give the same. */
     private static List<String> parse(String body) {
-        return BulkParser.parse(
-                        body.getBytes(StandardCharsets.UTF_8), "default", new Budget(1 << 20).newShare(), (_, _) -> {})
-                .stream()
+        byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+        List<String> whole = describe(BulkParser.parse(bytes, "default", new Budget(1 << 20).newShare(), (_, _) -> {}));
+        var slices = new BulkSlices(new ByteArrayInputStream(bytes), "default", 300, _ -> {});
+        assertThat(Stream.generate(() -> describe(slices.next((_, _) -> {})))
+                        .takeWhile(slice -> !slice.isEmpty())
+                        .flatMap(List::stream)
+                        .toList())
+                .isEqualTo(whole);
+        return whole;
+    }
+
+    private static List<String> describe(List<BulkItem> items) {
+        return items.stream()
                 .map(item -> switch (item) {
                     case BulkItem.Valid valid ->
                         valid.index() + "/" + valid.write().id() + " " + describe(valid);

@@ -1,0 +1,197 @@
+package io.cutline.server.rest;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutline.cluster.data.Documents;
+import io.cutline.core.CutlineException;
+import io.cutline.core.access.Right;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.server.http.Request;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+
+/** Sends one bulk's items, all at once or a slice at a time. Each index gets a slice's writes in one call, and the calls run side by side. */
+final class BulkWrites {
+    private final Documents documents;
+    private final WriteTargets targets;
+    private final Request request;
+    private final BulkRoom room;
+    private final Predicate<String> mayCreate;
+    private final Map<String, Part> parts = new HashMap<>();
+    private final Map<UUID, Part> byIndex = new LinkedHashMap<>();
+    private boolean begun;
+    private boolean errors;
+    private long refused;
+
+    /** @param room has counted all the bulk's items */
+    BulkWrites(Documents documents, WriteTargets targets, Request request, BulkRoom room, Set<String> creating) {
+        this.documents = documents;
+        this.targets = targets;
+        this.request = request;
+        this.room = room;
+        mayCreate = WriteTargets.creationsOf(creating);
+    }
+
+    /** Returns once each has its result. */
+    void send(List<BulkItem> items) {
+        Set<Part> used = new LinkedHashSet<>();
+        for (BulkItem item : items) {
+            switch (item) {
+                case BulkItem.Valid(var _, String index, Write write) -> {
+                    Part part = parts.computeIfAbsent(index, this::partFor);
+                    used.add(part);
+                    part.writes.add(write);
+                }
+                case BulkItem.Invalid _ -> errors = true;
+            }
+        }
+        if (!begun) {
+            // Not sooner: on a busy node hundreds of bulks could find room at once, before any of them is under way.
+            room.ask();
+            begun = true;
+        }
+        used.forEach(Part::send);
+        used.forEach(Part::await);
+    }
+
+    boolean hasErrors() {
+        return errors;
+    }
+
+    /** How many items are worth sending again. */
+    long refused() {
+        return refused;
+    }
+
+    List<IndexInfo> indices() {
+        return byIndex.values().stream().flatMap(part -> part.index.stream()).toList();
+    }
+
+    /** An index and its aliases share a part, so that the writes to one document stay in order. */
+    private Part partFor(String name) {
+        Part part = new Part(name);
+        try {
+            part.index = Optional.of(targets.resolve(request, name, mayCreate));
+            return byIndex.computeIfAbsent(part.index.get().uuid(), _ -> part);
+        } catch (CutlineException | CompletionException e) {
+            part.unresolved = e;
+            return part;
+        }
+    }
+
+    /** For each of the items that were sent last, in their order. */
+    void writeItem(JsonGenerator json, BulkItem item) throws IOException {
+        json.writeStartObject();
+        json.writeObjectFieldStart(item.action().label());
+        switch (item) {
+            case BulkItem.Invalid(var _, String index, String id, var failure) ->
+                writeRefused(json, index, id, failure);
+            case BulkItem.Valid(var _, String index, Write write) -> {
+                Part part = parts.get(index);
+                WriteResult result = part.nextResult();
+                if (result instanceof WriteResult.Failed failure && part.index.isEmpty()) {
+                    writeRefused(json, index, write.id(), failure);
+                } else {
+                    WriteJson.fields(json, part.index.orElseThrow(), write.id(), result);
+                    json.writeNumberField("status", WriteJson.status(result));
+                }
+            }
+        }
+        json.writeEndObject();
+        json.writeEndObject();
+    }
+
+    private static void writeRefused(JsonGenerator json, String index, String id, WriteResult.Failed failure)
+            throws IOException {
+        json.writeStringField("_index", index == null ? "" : index);
+        json.writeStringField("_id", id);
+        json.writeNumberField("status", WriteJson.status(failure));
+        WriteJson.error(json, failure);
+    }
+
+    /** The writes of one request to one index. A failure here is each write's own, and never the request's. */
+    private final class Part {
+        /** The first by which the request called the index. */
+        private final String name;
+
+        private List<Write> writes = new ArrayList<>();
+        private Optional<IndexInfo> index = Optional.empty();
+        private CompletableFuture<List<WriteResult>> results;
+        /** Why there is no index, or null. */
+        private RuntimeException unresolved;
+
+        private Queue<WriteResult> unreported = new ArrayDeque<>(0);
+
+        /** By shard. A write that its client will send again must not be passed by those of later slices. */
+        private final Map<Integer, WriteResult> stopped = new HashMap<>();
+
+        Part(String name) {
+            this.name = name;
+        }
+
+        void send() {
+            try {
+                if (request.caller().may(Right.WRITE, name)) {
+                    room.require(name);
+                }
+                IndexInfo resolved = index.orElseThrow(() -> unresolved);
+                List<Write> sent = stopped.isEmpty()
+                        ? writes
+                        : writes.stream()
+                                .filter(write -> !stopped.containsKey(shardOf(write)))
+                                .toList();
+                index = Optional.of(targets.withNewFields(request, resolved, sent));
+                results = documents.write(index.get(), sent, room.shareOf(name)).exceptionally(this::allFailed);
+            } catch (CutlineException | CompletionException e) {
+                results = CompletableFuture.completedFuture(allFailed(e));
+            }
+        }
+
+        void await() {
+            Iterator<WriteResult> answers = results.join().iterator();
+            Map<Integer, WriteResult> earlier = Map.copyOf(stopped);
+            unreported = new ArrayDeque<>(writes.size());
+            for (Write write : writes) {
+                WriteResult result = earlier.isEmpty() ? null : earlier.get(shardOf(write));
+                result = result == null ? answers.next() : result;
+                unreported.add(result);
+                errors |= result instanceof WriteResult.Failed;
+                if (result instanceof WriteResult.Failed failure && WriteJson.status(failure) >= 429) {
+                    refused++;
+                    index.ifPresent(_ -> stopped.putIfAbsent(shardOf(write), failure));
+                }
+            }
+            writes = new ArrayList<>();
+            results = null;
+        }
+
+        private int shardOf(Write write) {
+            return index.orElseThrow().shardOf(write.id());
+        }
+
+        WriteResult nextResult() {
+            return unreported.remove();
+        }
+
+        private List<WriteResult> allFailed(Throwable thrown) {
+            CutlineException failure = CutlineException.of(thrown);
+            return Collections.nCopies(writes.size(), new WriteResult.Failed(failure.code(), failure.getMessage()));
+        }
+    }
+}
