@@ -14,4 +14,20 @@ A flaw in the log cost every later entry too. The reader now looks for the next 
 
 **Cost.** One more small file and sync for each commit of a shard. It was not timed.
 
-**Left.** The log has no outcomes. A write that a lost document had refused may take effect, and so may a stale condition within the bounds. A commit that was damaged before this version first opened it has no spare.
+## Refused writes
+
+The log has no outcomes, so a write that a lost document had refused took effect: an older external version, a second `create`, or a stale condition.
+
+**Fix.** A replica notes each refusal in `refusals/` before it answers (`Refusals`), and `PartialReplay` leaves those writes out. A checkpoint deletes the notes that it covers.
+
+| option | why not |
+| --- | --- |
+| Drop each write whose outcome is in doubt | It loses confirmed writes |
+| Put outcomes in the next entry | It needs a wire level, and the last entry's would be missing |
+
+**Test.** `SalvageTest.aWriteThatALostDocumentHadRefusedStaysRefused`, for a segment and for an entry. Both failed without the fix.
+
+**Cost.** One append for each entry that has a refusal, and a sync too if the group had one member when the replica opened. It was not timed.
+
+**Left.** Each of these takes a second fault, or an earlier build. A note may itself be damaged, or find the disk full. A loss of power may take the last notes of a group with several members, which matters once all its replicas are damaged.
+What was damaged before this version first opened it has neither notes nor a spare.

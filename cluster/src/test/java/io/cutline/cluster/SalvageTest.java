@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -228,6 +229,45 @@ class SalvageTest {
                             .get(cluster.state().requireIndex("a"), "new", _ -> {})
                             .join())
                     .isNotInstanceOf(Lookup.Found.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteThatALostDocumentHadRefusedStaysRefused(boolean isInSegment) throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            Path folder = withTrimmableLog(cluster, isInSegment ? versioned(10) : new Write.Create("other", source(1)));
+            if (!isInSegment) {
+                send(cluster, versioned(10));
+            }
+            IndexInfo index = cluster.state().requireIndex("a");
+            List<Write> writes = List.of(
+                    versioned(8),
+                    new Write.Create("kept", source(5)),
+                    new Write.Create("fed", source(7)),
+                    new Write.Index("fed", source(6), Optional.of(new Write.Expected(1, Write.Expected.ANY_TERM))));
+            assertThat(cluster.node(0).documents().write(index, writes).join())
+                    .map(WriteResult.Failed.class::isInstance)
+                    .containsExactly(true, false, true, true);
+            cluster.crash(0);
+            if (isInSegment) {
+                Files.writeString(fileIn(folder, "_0.cfs"), "no segment");
+                dropStartOfLog(folder);
+            } else {
+                spoilEntryOf(10, folder);
+            }
+
+            acceptLoss(cluster.start(0), 1);
+            IndexInfo salvaged = cluster.state().requireIndex("a");
+            assertThat(List.of("fed", "kept"))
+                    .filteredOn(id -> cluster.node(0)
+                                            .documents()
+                                            .get(salvaged, id, _ -> {})
+                                            .join()
+                                    instanceof Lookup.Found found
+                            // A checkpoint that came by itself may have saved this one.
+                            && !Arrays.equals(found.source(), source(10)))
+                    .containsExactly("kept");
         }
     }
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -52,6 +53,7 @@ final class GroupMachine implements Machine, AutoCloseable {
     private final Timeline timeline;
     private final Turns turns;
     private final RecentOutcomes recent;
+    private final Refusals refusals;
     /** The requests for which this replica has reserved room, as their leader. */
     private final Set<UUID> withRoom = ConcurrentHashMap.newKeySet();
 
@@ -72,6 +74,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         this.timeline = timeline;
         this.turns = memory.entries();
         this.recent = new RecentOutcomes(memory.outcomes());
+        this.refusals = new Refusals(folder, group.members().size() == 1);
         if (Files.exists(replaced) && !Files.exists(current)) {
             // A crash cut an install short between its two moves.
             Files.move(replaced, current, StandardCopyOption.ATOMIC_MOVE);
@@ -207,15 +210,24 @@ final class GroupMachine implements Machine, AutoCloseable {
         }
         Shard.Stamp stamp = new Shard.Stamp(position.index(), position.term(), entry.timeMillis());
         Map<Integer, Iterator<WriteResult>> results = new HashMap<>();
+        Map<Refusals.Place, BitSet> refused = new HashMap<>();
         for (Map.Entry<Integer, List<Write>> writes : byShard.entrySet()) {
             Shard shard = files.shard(writes.getKey());
             long rewritten = shard.rewrittenBytes();
-            List<WriteResult> ofShard = position.index() > shard.appliedLogIndex()
+            boolean isNew = position.index() > shard.appliedLogIndex();
+            List<WriteResult> ofShard = isNew
                     ? shard.apply(stamp, mapping, writes.getValue())
                     : Collections.nCopies(writes.getValue().size(), REPLAYED);
             appliedBytes.addAndGet(shard.rewrittenBytes() - rewritten);
             results.put(writes.getKey(), ofShard.iterator());
+            for (int i = 0; isNew && i < ofShard.size(); i++) {
+                if (ofShard.get(i) instanceof WriteResult.Failed) {
+                    refused.computeIfAbsent(new Refusals.Place(position, writes.getKey()), _ -> new BitSet())
+                            .set(i);
+                }
+            }
         }
+        refusals.note(refused);
         return results;
     }
 
@@ -254,13 +266,16 @@ final class GroupMachine implements Machine, AutoCloseable {
     void checkpoint(Runnable betweenShards) throws IOException {
         GroupFiles target;
         GroupFiles.Checkpoint reached;
+        Runnable forgetRefusals;
         synchronized (this) {
+            forgetRefusals = refusals.turnOver();
             target = files;
             reached = new GroupFiles.Checkpoint(applied, mapping, files.seqNos(), Optional.of(lineage));
         }
         if (!reached.position().equals(target.checkpoint().position())) {
             target.save(reached, betweenShards);
         }
+        forgetRefusals.run();
     }
 
     @Override

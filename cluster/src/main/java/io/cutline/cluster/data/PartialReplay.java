@@ -11,17 +11,19 @@ import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Replays a log into a shard, where the one has lost some of its entries or the other some of its documents.
  *
- * <p>The log has requests, and not their outcomes. A write to an id that is now unknown may or may not have taken a sequence number,
+ * <p>The log has requests, and {@link Refusals} tells only which of them failed. A write to an id that is now unknown may or may not have taken a sequence number,
  * so later rows may have had other numbers than they get here, and clients' conditions name those. This keeps bounds on the
  * difference, and takes a condition for met if it lies within them.
  */
@@ -40,6 +42,7 @@ final class PartialReplay implements ClosedLog.Entries {
     private final int number;
     private final long heldIndex;
     private final long unseenTerm;
+    private final Map<Refusals.Place, BitSet> refusals;
     private final Map<String, Numbers> replayed = new HashMap<>();
 
     /** The ids whose rows may differ from the first run's, so that a write to one may have had another outcome. */
@@ -57,7 +60,15 @@ final class PartialReplay implements ClosedLog.Entries {
      * @param heldIndex that of the last entry which the shard's segments were made of
      * @param unseenTerm for rows whose numbers may have changed, so that no client's condition on another version fits them
      */
-    PartialReplay(Shard shard, int number, Mapping mapping, Mapping newest, long heldIndex, long unseenTerm) {
+    PartialReplay(
+            Shard shard,
+            int number,
+            Mapping mapping,
+            Mapping newest,
+            long heldIndex,
+            long unseenTerm,
+            Map<Refusals.Place, BitSet> refusals) {
+        this.refusals = refusals;
         this.unseenTerm = unseenTerm;
         this.newest = newest;
         this.shard = shard;
@@ -92,10 +103,15 @@ final class PartialReplay implements ClosedLog.Entries {
             return;
         }
         Shard.Stamp stamp = new Shard.Stamp(position.index(), position.term(), entry.timeMillis());
-        List<Write> writes = entry.parts().stream()
+        List<Write> logged = entry.parts().stream()
                 .flatMap(part -> part.shards().stream())
                 .filter(own -> own.shard() == number)
                 .flatMap(own -> own.writes().stream())
+                .toList();
+        BitSet refused = refusals.getOrDefault(new Refusals.Place(position, number), new BitSet());
+        List<Write> writes = IntStream.range(0, logged.size())
+                .filter(i -> !refused.get(i))
+                .mapToObj(logged::get)
                 // The shard's pins and epochs went with its damaged segments.
                 .filter(write -> !(write instanceof Write.Renumber || write instanceof Write.Pinning))
                 .toList();

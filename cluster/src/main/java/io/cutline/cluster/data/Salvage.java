@@ -92,6 +92,7 @@ public final class Salvage {
         long term = Math.max(
                 RaftReplica.firstTermOf(index.epoch()), reached.position().term() + RaftReplica.TERMS_SKIPPED_BY_FORCE);
         Mapping mapping = reached.mapping();
+        var refusals = Refusals.readIn(folder);
         for (int number = group.firstShard(); group.holds(number); number++) {
             OptionalLong held = OptionalLong.empty();
             if (!plan.everyShard() && !plan.sound().contains(number)) {
@@ -106,7 +107,8 @@ public final class Salvage {
                         plan.from().mapping(),
                         index.mapping(),
                         held.orElse(Math.max(beforeFlaw, shard.appliedLogIndex())),
-                        term);
+                        term,
+                        refusals);
                 lastIndex =
                         Math.max(lastIndex, log(folder).replayAfter(plan.from().position(), rest));
                 shard.commit();
